@@ -11,7 +11,7 @@ use super::Group;
 use crate::{
     context::Context,
     membership::Replica,
-    message::{Ballot, Body, COUNTER_MAX, Campaign, Canvass, Position, Standing},
+    message::{Ballot, Body, COUNTER_MAX, Canvass, Position, Round, Standing},
     timing::STANDING_LIFE,
 };
 use lanternfall_model::{Micros, NodeId, ShardId};
@@ -88,7 +88,7 @@ impl Group {
     pub(super) fn consult(&self, cx: &mut Context) {
         let (index, term) = self.raft.raft_log.commit_info();
         let (last, commit, is_rescue) = (self.last_position(), Position { term, index }, self.needs_rescue(cx));
-        let canvass = Canvass { round: Campaign::Trial, term: self.raft.term + 1, last, commit, is_rescue };
+        let canvass = Canvass { round: Round::Trial, term: self.raft.term + 1, last, commit, is_rescue };
         for node in self.nodes_to_consult(cx) {
             if !self.has_voter_on(node) {
                 self.send(cx, Replica { node, seat: 0 }, Body::Ask);

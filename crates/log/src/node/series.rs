@@ -4,13 +4,13 @@ use super::Log;
 use crate::{
     Census, Machine,
     membership::{DiskId, Replica},
-    message::{Part, Round, Synced},
+    message::{Part, SeriesRound, Synced},
     rounds::{Arrival, Incoming},
 };
 use lanternfall_model::{NodeId, ShardId};
 
 impl<M: Machine> Log<M> {
-    pub(super) fn take_round(&mut self, from: NodeId, disk: DiskId, round: Round) {
+    pub(super) fn take_round(&mut self, from: NodeId, disk: DiskId, round: SeriesRound) {
         let mut arrival =
             self.cx.rounds.incoming.get(&from).map_or(Arrival::OfNewSeries, |series| series.place(&round));
         if matches!(arrival, Arrival::OfNewSeries | Arrival::AfterGap) {

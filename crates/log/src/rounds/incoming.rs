@@ -1,7 +1,7 @@
 //! The series of rounds that one peer sends to this node.
 
 use crate::{
-    message::{Round, Synced},
+    message::{SeriesRound, Synced},
     timing::Lease,
 };
 use lanternfall_model::{Micros, ShardId};
@@ -45,7 +45,7 @@ impl Incoming {
         Incoming { id, ..Incoming::default() }
     }
 
-    pub fn place(&self, round: &Round) -> Arrival {
+    pub fn place(&self, round: &SeriesRound) -> Arrival {
         if round.series > self.id {
             Arrival::OfNewSeries
         } else if round.series < self.id || round.number <= self.heard {
@@ -58,7 +58,7 @@ impl Incoming {
     }
 
     /// Renews the promise for every member.
-    pub fn hear(&mut self, now: Micros, round: &Round) {
+    pub fn hear(&mut self, now: Micros, round: &SeriesRound) {
         (self.heard, self.stamp, self.lease) = (round.number, round.stamp, Lease::at_most(round.lease));
         (self.heard_at, self.has_woken_members) = (now, false);
         self.promised_until = self.promised_until.max(now + self.lease.promise());

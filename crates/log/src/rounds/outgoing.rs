@@ -4,7 +4,7 @@ use super::pace::Pace;
 use crate::{
     group::{AWAY, Difference},
     links::MESSAGE_BYTES,
-    message::{Part, Round, Synced},
+    message::{Part, SeriesRound, Synced},
     timing::{FRESH_STAMP, LEASE, MEMBER_MISSED},
 };
 use lanternfall_model::{Micros, ShardId};
@@ -79,7 +79,7 @@ impl Outgoing {
         (self.wants_echo, self.is_busy) = (true, true);
     }
 
-    pub(super) fn close(&mut self, now: Micros) -> Option<Round> {
+    pub(super) fn close(&mut self, now: Micros) -> Option<SeriesRound> {
         if self.parts.is_empty() && !self.wants_echo {
             return None;
         }
@@ -89,7 +89,7 @@ impl Outgoing {
             self.pace.note_asked(now, self.sent, self.vouching.stamp);
         }
         let lease = self.pace.name_lease(now, std::mem::take(&mut self.is_busy)).span();
-        Some(Round { series: self.id, number: self.sent, stamp: now, lease, wants_echo, parts })
+        Some(SeriesRound { series: self.id, number: self.sent, stamp: now, lease, wants_echo, parts })
     }
 
     pub(super) fn tick(&mut self, now: Micros) {
