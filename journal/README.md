@@ -66,6 +66,8 @@ One page for each design decision: the problem, the options with their numbers, 
 - [Sites](sites.md), which tell a node that has moved from one that has restarted
 - [Five voters in three zones](five-voters.md)
 - [Sick machines](sick-machines.md)
+- [Rounds](rounds.md): one message for all of a peer's logs, and idle shards that cost nothing
+- [Leases that an owner names](named-leases.md), and [answers that rest on them](trusted-clocks.md)
 - [The log's part of a turn](cost-of-the-log.md), and what did not shrink it
 - [Avatars in the memory budgets](avatars-in-budgets.md)
 - [The directory](directory.md), and [maps as changes](map-changes.md)

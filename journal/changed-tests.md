@@ -692,3 +692,10 @@ Five tests of the grid changed with [favourites and resting acknowledgements](ma
 |---|---|---|
 | `a_shard_that_has_outgrown_its_logged_reserve_gets_a_new_one_from_its_next_owner`, `a_creator_gets_only_its_share_of_the_followers_room_for_code` | That scripts padded with 50,000 times one letter fill a shard | The same, with random padding that takes about 50,000 bytes once compressed. A home now stores code compressed, and counts what it stores. |
 | `damaged_files_and_snapshots_are_read_without_a_panic` | Found where a snapshot's ledger begins by encoding it again | Compresses it first, as the snapshot did. It damages the same bytes, and asks for the same. |
+
+## When owners began to name their leases
+
+| Test | Change |
+|---|---|
+| `loads_go_one_at_a_time_until_a_takeover_needs_them` | It looked just before and after 300 ms, when a busy owner is now long replaced. It does that for an idle owner, and the same at 120 ms for a busy one. |
+| `heirs_that_lag_for_moments_while_they_load_keep_their_shares` | Its heirs pause for 170 ms, which now costs a busy node its own shards. They first stall for 100 ms, so that they name leases which outlast that. It asks for the same shares. |

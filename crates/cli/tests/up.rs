@@ -127,3 +127,16 @@ fn distance_delays_a_commit_by_a_round_trip() {
     cluster.ok(1, "PATCH", "/v1/objects/a", json!({"add": {"count": 1}}));
     assert!(start.elapsed() >= Duration::from_millis(60));
 }
+
+#[test]
+fn nodes_that_trust_their_clocks_serve_and_refuse_one_that_does_not() {
+    for machines in ["4", "2"] {
+        let mut cluster = Cluster::start_with(&["--nodes", "4", "--machines", machines, "--clocks-count-pauses"]);
+        cluster.ok(1, "PUT", "/v1/objects/a", "{}");
+        cluster.kill(4);
+        cluster.file.nodes[3].command.retain(|word| word != "--clocks-count-pauses");
+        cluster.start_all(&[4]);
+        wait_for("the refusal", || cluster.log(4).contains("must have --clocks-count-pauses, or none").then_some(()));
+        cluster.ok(1, "GET", "/v1/objects/a", "");
+    }
+}
