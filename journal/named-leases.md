@@ -10,7 +10,7 @@ Each [round](rounds.md) names the lease that its echo will give. The follower pr
 
 | The series | The lease |
 |---|---|
-| Has had no round in the last 25 ms, apart from heartbeats | 250 ms. So an idle cluster sends no more than it did. |
+| Has had no round in the last 25 ms, apart from heartbeats, or a lull of 100 ms in the last half second | 250 ms. So an idle cluster sends no more than it did. |
 | Is busy | Four times the longest that an echo has lately taken, from 100 to 250 ms |
 
 A short lease gets a heartbeat after a third of its length, and that one names 250 ms if the lull has lasted. An echo is timed from when its round was due to leave, so the owner's own stalls count. The longest delay halves in 20 s.
@@ -21,6 +21,7 @@ Patience for load is added as before.
 | Try | Result |
 |---|---|
 | Every follower's timers in proportion to its own lease | Followers' leases differ, as when one has not joined. The second in line then stood before the first, and the third won. Only the first in line now goes by the short lease. |
+| A short lease for any two rounds within 25 ms | A lone request's own rounds made an idle owner fail over in a pause of 280 ms, which a story noticed |
 | A floor of 75 ms | Not built. The trial at 30% was no quicker on a busy host, since the load then decides. |
 
 ## The price

@@ -12,6 +12,9 @@ const SHORTEST_LEASE: Micros = 100 * MS;
 const LEASE_PER_DELAY: u64 = 4;
 /// Rounds that come closer together than this keep the shortest lease by themselves.
 const BUSY_GAP: Micros = SHORTEST_LEASE / 4;
+/// A burst is not worth a short lease, and shows too little of the delays. So rounds must have come for this long, with no long lull.
+const BUSY_SPELL: Micros = 500 * MS;
+const LULL: Micros = 4 * BUSY_GAP;
 /// This part of the worst delay fades at each tick, which halves it in 20 s.
 const FADING: u64 = 400;
 
@@ -19,8 +22,9 @@ const FADING: u64 = 400;
 pub struct Pace {
     /// That of the last round.
     lease: Lease,
-    /// When a round last had more to say than a heartbeat, and when one last asked for an echo.
-    busy_at: Option<Micros>,
+    /// The first and the latest round since the last lull that had more to say than a heartbeat.
+    busy: Option<(Micros, Micros)>,
+    /// When a round last asked for an echo.
     asked_at: Micros,
     /// The rounds whose echoes are awaited, each with the time at which it was due to leave.
     awaited: VecDeque<(u64, Micros)>,
@@ -42,10 +46,13 @@ impl Pace {
     }
 
     pub fn name_lease(&mut self, now: Micros, is_busy: bool) -> Lease {
-        let is_frequent = self.busy_at.is_some_and(|at| now < at + BUSY_GAP);
+        let is_frequent = self.busy.is_some_and(|(first, latest)| now < latest + BUSY_GAP && now >= first + BUSY_SPELL);
         let short = Lease::at_most(SHORTEST_LEASE.max(LEASE_PER_DELAY * self.worst_delay));
         self.lease = if is_frequent { short } else { Lease::LONGEST };
-        self.busy_at = if is_busy { Some(now) } else { self.busy_at };
+        if is_busy {
+            let first = self.busy.filter(|(_, latest)| now < latest + LULL).map_or(now, |(first, _)| first);
+            self.busy = Some((first, now));
+        }
         self.lease
     }
 

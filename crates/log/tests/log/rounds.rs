@@ -174,9 +174,9 @@ fn a_lease_holds_through_bursts_and_lulls() {
     for round_trip in [MS, 20 * MS, 40 * MS, 100 * MS] {
         let mut sim = busy(1, round_trip);
         sim.setup.proposal_gap = 0;
-        for _ in 0..100 {
+        for _ in 0..30 {
             let (gap, lull) = (sim.random.below(30), sim.random.below(200));
-            for wait in [gap; 20].into_iter().chain([lull]) {
+            for wait in [gap; 60].into_iter().chain([lull]) {
                 sim.process(0).propose(0, vec![1]);
                 for _ in 0..wait {
                     sim.run_for(MS);
