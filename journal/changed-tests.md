@@ -697,5 +697,4 @@ Five tests of the grid changed with [favourites and resting acknowledgements](ma
 
 | Test | Change |
 |---|---|
-| `loads_go_one_at_a_time_until_a_takeover_needs_them` | It looked just before and after 300 ms, when a busy owner is now long replaced. It does that for an idle owner, and the same at 120 ms for a busy one. |
-| `heirs_that_lag_for_moments_while_they_load_keep_their_shares` | Its heirs pause for 170 ms, which now costs a busy node its own shards. They first stall for 100 ms, so that they name leases which outlast that. It asks for the same shares. |
+| `loads_go_one_at_a_time_until_a_takeover_needs_them` | It looked just before and after 300 ms, when a busy owner's heir is now long in a hurry. It does that for an idle owner, and the same at 120 ms for a busy one. |

@@ -18,24 +18,43 @@ pub const PROMISE: Micros = Lease::LONGEST.promise();
 pub const STAGGER: Micros = 80 * MS;
 pub const OWNER_MISSED: Micros = Lease::LONGEST.owner_missed();
 
-/// How long an owner's lease lasts from a stamp that two followers have echoed. A follower's timers are in proportion to it.
+/// How long an owner's lease lasts from a stamp that two followers have echoed. Its followers' timers follow from that.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub struct Lease(Micros);
 
 impl Lease {
+    /// Its election comes just after a stall of 200 ms, which costs a busy shard less to sit out than a takeover would.
+    const SHORTEST: Lease = Lease(190 * MS);
     pub const LONGEST: Lease = Lease(LEASE);
+    /// The part of every lease that is for such stalls, which no round trip foretells.
+    const FOR_STALLS: Micros = 150 * MS;
 
-    pub fn at_most(span: Micros) -> Lease {
-        Lease(span.min(LEASE))
+    pub fn nearest(span: Micros) -> Lease {
+        Lease(span.clamp(Lease::SHORTEST.0, LEASE))
+    }
+
+    /// For a peer whose echoes take this long at worst.
+    pub fn for_delay(delay: Micros) -> Lease {
+        Lease::nearest(Lease::FOR_STALLS + delay * 8 / 5)
     }
 
     pub const fn span(self) -> Micros {
         self.0
     }
 
-    /// The first in line starts to load the shard after this much silence.
+    /// The first in line starts to load the shard after this much silence, which is 64 to 160 ms.
     pub const fn preload(self) -> Micros {
-        self.0 * 16 / 25
+        (self.0 - Lease::FOR_STALLS) * 8 / 5
+    }
+
+    /// After this much its loads go ahead of its live work. Under a short lease they then end about when it is elected.
+    pub const fn hurry(self) -> Micros {
+        (self.0 - Lease::FOR_STALLS) * 3
+    }
+
+    /// An owner that has named a short lease leaves no longer a gap between rounds.
+    pub const fn heartbeat(self) -> Micros {
+        self.preload() / 2
     }
 
     /// A member that has not heard an owner for this long tells those who ask that there is none.

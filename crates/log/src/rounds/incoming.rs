@@ -59,7 +59,7 @@ impl Incoming {
 
     /// Renews the promise for every member.
     pub fn hear(&mut self, now: Micros, round: &SeriesRound) {
-        (self.heard, self.stamp, self.lease) = (round.number, round.stamp, Lease::at_most(round.lease));
+        (self.heard, self.stamp, self.lease) = (round.number, round.stamp, Lease::nearest(round.lease));
         (self.heard_at, self.has_woken_members) = (now, false);
         self.promised_until = self.promised_until.max(now + self.lease.promise());
         self.is_answer_owed |= round.wants_echo;

@@ -1,17 +1,15 @@
 //! Which lease an owner names in each round to a peer.
 //!
-//! Followers replace an owner after a silence a fifth longer than its lease, so a short lease makes a quick failover. But it needs a
-//! round every third of its length, and a stall that outlasts it costs a takeover. So a lease is short only while rounds are frequent
-//! anyway, and is several times the longest that an echo has lately taken. The first round after a lull names the longest again.
+//! The shorter the lease, the sooner followers load the shard and replace a silent owner. But a short lease needs frequent rounds, and a
+//! delay that it does not allow for costs a load or a takeover. So a lease is short only while rounds are frequent anyway, and grows with
+//! the longest that an echo has lately taken. The first round after a lull names the longest again.
 
 use crate::timing::{LEASE, Lease};
 use lanternfall_model::{MS, Micros};
 use std::collections::VecDeque;
 
-const SHORTEST_LEASE: Micros = 100 * MS;
-const LEASE_PER_DELAY: u64 = 4;
 /// Rounds that come closer together than this keep the shortest lease by themselves.
-const BUSY_GAP: Micros = SHORTEST_LEASE / 4;
+const BUSY_GAP: Micros = 25 * MS;
 /// A burst is not worth a short lease, and shows too little of the delays. So rounds must have come for this long, with no long lull.
 const BUSY_SPELL: Micros = 500 * MS;
 const LULL: Micros = 4 * BUSY_GAP;
@@ -34,7 +32,7 @@ pub struct Pace {
 impl Pace {
     /// When a short lease needs a heartbeat, if the peer's newest echo is of `stamp`. The ticks keep the longest.
     pub fn heartbeat_at(&self, stamp: Micros) -> Option<Micros> {
-        (self.lease != Lease::LONGEST).then(|| stamp.max(self.asked_at) + self.lease.span() / 3)
+        (self.lease != Lease::LONGEST).then(|| stamp.max(self.asked_at) + self.lease.heartbeat())
     }
 
     /// Times a round that asks for an echo. If this node has stalled, that counts too.
@@ -47,8 +45,7 @@ impl Pace {
 
     pub fn name_lease(&mut self, now: Micros, is_busy: bool) -> Lease {
         let is_frequent = self.busy.is_some_and(|(first, latest)| now < latest + BUSY_GAP && now >= first + BUSY_SPELL);
-        let short = Lease::at_most(SHORTEST_LEASE.max(LEASE_PER_DELAY * self.worst_delay));
-        self.lease = if is_frequent { short } else { Lease::LONGEST };
+        self.lease = if is_frequent { Lease::for_delay(self.worst_delay) } else { Lease::LONGEST };
         if is_busy {
             let first = self.busy.filter(|(_, latest)| now < latest + LULL).map_or(now, |(first, _)| first);
             self.busy = Some((first, now));
@@ -58,8 +55,8 @@ impl Pace {
 
     pub fn note_echo(&mut self, now: Micros, heard: u64) {
         while let Some((_, due_at)) = self.awaited.pop_front_if(|(round, _)| *round <= heard) {
-            // A delay that no lease could have covered must not be remembered for minutes.
-            self.worst_delay = self.worst_delay.max((now - due_at).min(2 * LEASE / LEASE_PER_DELAY));
+            // A long pause must not be remembered for minutes.
+            self.worst_delay = self.worst_delay.max((now - due_at).min(LEASE / 2));
         }
     }
 

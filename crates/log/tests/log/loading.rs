@@ -125,8 +125,8 @@ fn a_member_without_which_nothing_commits_is_sent_a_snapshot() {
 
 #[test]
 fn loads_go_one_at_a_time_until_a_takeover_needs_them() {
-    // An idle owner is replaced after 300 ms, and a busy one after 120.
-    for (proposal_gap, election) in [(0, 300 * MS), (5 * MS, 120 * MS)] {
+    // An idle owner's heir hurries when it stands, after 300 ms of silence. A busy owner's does after 120.
+    for (proposal_gap, hurry) in [(0, 300 * MS), (5 * MS, 120 * MS)] {
         let mut sim = Sim::settled(1, Setup { nodes: 4, shards: 3, proposal_gap, ..Setup::default() });
         (1..3).for_each(|shard| sim.process(shard).log.set_members(shard, vec![0, 1, 2, 3]));
         sim.wait(10 * SECOND, MS, |sim| (0..3).all(|shard| sim.owner(shard) == Some(0)));
@@ -136,9 +136,9 @@ fn loads_go_one_at_a_time_until_a_takeover_needs_them() {
         };
         sim.node(1).load_delay = 300 * MS;
         sim.kill(0);
-        sim.run_for(election * 7 / 10);
+        sim.run_for(hurry * 7 / 10);
         assert_eq!(urgencies(&mut sim), [false]);
-        sim.run_for(election * 3 / 10 + 20 * MS);
+        sim.run_for(hurry * 3 / 10 + 20 * MS);
         assert_eq!(urgencies(&mut sim), [true; 3]);
     }
 }

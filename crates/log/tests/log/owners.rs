@@ -186,11 +186,6 @@ fn idle_groups_share_their_packets() {
 fn heirs_that_lag_for_moments_while_they_load_keep_their_shares() {
     let mut sim = Sim::settled(1, Setup { nodes: 4, shards: 12, load_time: 700 * MS, ..Setup::default() });
     sim.run_for(SECOND);
-    // They then name leases that outlast the pauses below.
-    for laggard in [1, 2] {
-        sim.node(laggard).paused_until = sim.now + 100 * MS;
-        sim.run_for(500 * MS);
-    }
     sim.process(0).log.retire();
     for laggard in [1, 2] {
         sim.run_for(100 * MS);

@@ -164,8 +164,8 @@ fn reigns(sim: &Sim) -> usize {
 #[test]
 fn a_busy_owner_is_replaced_the_sooner_the_shorter_its_round_trips() {
     for seed in 0..10 {
-        assert!(failover(busy(seed, MS)) < 135 * MS);
-        assert!((200 * MS..380 * MS).contains(&failover(busy(seed, 40 * MS))));
+        assert!(failover(busy(seed, MS)) < 240 * MS);
+        assert!((320 * MS..430 * MS).contains(&failover(busy(seed, 40 * MS))));
     }
 }
 
@@ -191,7 +191,7 @@ fn a_lease_holds_through_bursts_and_lulls() {
 fn an_owner_that_has_stalled_names_a_longer_lease_until_that_is_forgotten() {
     let stalled = || {
         let mut sim = busy(1, MS);
-        for stall in [90 * MS, 200 * MS] {
+        for stall in [100 * MS, 270 * MS] {
             sim.node(0).paused_until = sim.now + stall;
             sim.run_for(SECOND);
         }
@@ -201,7 +201,7 @@ fn an_owner_that_has_stalled_names_a_longer_lease_until_that_is_forgotten() {
     assert!(failover(stalled()) > 290 * MS);
     let mut sim = stalled();
     sim.run_for(50 * SECOND);
-    assert!(failover(sim) < 135 * MS);
+    assert!(failover(sim) < 240 * MS);
 }
 
 /// The simulator fails as soon as two nodes hold the lease.
