@@ -17,7 +17,7 @@ Safety rests on one rule: **an answer speaks for every group that has joined, un
 | A new term, a stuck disk or a lost proof at the follower | That group leaves, and takes the series' promise with it |
 | A change of members, an entry over 4 MiB, a handover | The owner takes the group out |
 | A round is missing | The series ends. Each group probes, and joins a new one at a later tick. |
-| The peer's clock contradicts its earlier answers, or it has been away for 500 ms | The series ends without counting that answer, and each group's guard against hidden pauses judges it as before |
+| The peer's clock contradicts its earlier answers, or its echoes are 500 ms behind another's | Each group's guard against hidden pauses judges that answer as before, and only then does it count |
 | The peer is 1,024 rounds behind | The series ends, and the groups' windows and rations pace it |
 
 So Raft's own messages stay. They are the only way through anything unusual, and all that format 8 has.
@@ -42,6 +42,7 @@ NUMBERS
 
 - A follower that was set back with its memory answered for an earlier round, and that answer was taken for a late one. The series then never ended. A broken series now ends at any answer.
 - At first only a follower that had caught up could join. A new group's followers refused, and were probed while their owner failed. Any follower with a proof now joins, and the owner waits until it has kept up for two ticks.
+- A doubt about the clocks first ended the series, and so did any answer that was 500 ms late. On overloaded machines every answer is, and each end sent all entries under way again. Bursts were served 40% slower, which four stories noticed.
 - Three stories had passed by a millisecond or two, and failed when rounds shifted their timing. The causes were older. A new owner probed a voter whose log it knew to be shorter, which cost a failover a round trip. A new copy waited for a tick to be put on the roll. Both are mended.
 
 ## Checks

@@ -53,9 +53,12 @@ impl Difference {
         }
     }
 
-    /// The peer's clock read `theirs` after this one read `stamp`.
+    /// The peer's clock read `theirs` after this one read `stamp`. That replaces a bound which it contradicts.
     pub fn bound(&mut self, now: Micros, stamp: Micros, theirs: Micros) {
         let least = Some((i128::from(stamp) - i128::from(theirs), stamp));
+        if self.is_broken_by(now, theirs) {
+            self.least = None;
+        }
         self.tighten(now, &Difference { least, ..Difference::default() });
     }
 
@@ -81,14 +84,12 @@ impl Group {
         let was_unsure = peer.difference.is_unsure(confirmed_at);
         peer.difference.note(cx.now, stamp, theirs, peer.stamp + AWAY < confirmed_at, is_reigning);
         let is_unsure = |voter| owner.peer(voter).is_some_and(|it| it.difference.is_unsure(confirmed_at));
-        let has_become_unsure = is_unsure(from) && !was_unsure;
         if owner.peers.iter().filter(|it| it.difference.broken_at.is_some_and(|at| cx.since(at) < SECOND)).count() > 1 {
             cx.lost_time_at = cx.now;
             self.abdicate(cx, "this node's clock has stood still");
         } else if is_reigning && self.membership.quorum_value(|voter| (!is_unsure(voter)).into()) == 0 {
             self.abdicate(cx, UNCHECKED);
-        } else if has_become_unsure {
-            self.leave_outgoing(cx, from.node);
+        } else if is_unsure(from) && !was_unsure {
             self.beat_if(cx, |peer| !peer.difference.is_unsure(confirmed_at));
         }
     }

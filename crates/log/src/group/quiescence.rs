@@ -2,7 +2,10 @@
 //!
 //! Any input for the group wakes it. So does the silence of one of its series, and any trouble of its node that moves shards.
 
-use super::{Group, owner::Owner};
+use super::{
+    Group,
+    owner::{Owner, Peer},
+};
 use crate::context::Context;
 
 impl Group {
@@ -41,7 +44,11 @@ impl Group {
         let is_on_target = target.len() == voters.len()
             && voters.iter().all(|voter| target.contains(&voter.replica.node) && !owner.has_lost(cx, voter))
             && owner.next_target.as_ref().is_none_or(|next| next == target);
-        owner.peers.iter().all(|peer| peer.has_all(cx, self.last_index()) && peer.noted >= owner.edition)
+        let is_sure = |peer: &Peer| peer.difference.is_sure(self.confirmed_at(cx));
+        owner
+            .peers
+            .iter()
+            .all(|peer| peer.has_all(cx, self.last_index()) && peer.noted >= owner.edition && is_sure(peer))
             && is_on_target
             && target[0] == self.me.node
             && owner.recent_commit == self.committed()

@@ -190,8 +190,14 @@ impl Group {
         self.beat_if(cx, |peer| peer.replica == to);
     }
 
-    /// Has the guard against hidden pauses judge an answer that its series could not vouch for.
-    pub fn doubt_clocks(&mut self, cx: &mut Context, from: Replica, synced: &Synced) {
-        self.compare_clocks(cx, from, self.raft.term, synced.stamp, synced.clock);
+    /// Has the guard against hidden pauses judge an answer of the series to that node, before it counts.
+    pub fn doubt_clocks(&mut self, cx: &mut Context, node: NodeId, synced: &Synced) {
+        if let Some(peer) = self.owner.as_mut().and_then(|owner| owner.joined_on(node))
+            && let Some(series) = cx.rounds.to(node)
+        {
+            peer.difference.tighten(cx.now, &series.difference);
+            let from = peer.replica;
+            self.compare_clocks(cx, from, self.raft.term, synced.stamp, synced.clock);
+        }
     }
 }

@@ -109,8 +109,19 @@ impl<M: Machine> Log<M> {
     pub(super) fn take_synced(&mut self, from: NodeId, synced: Synced) {
         let now = self.cx.now;
         let Some(series) = self.cx.rounds.to(from).filter(|series| series.is_answered_by(&synced, now)) else { return };
-        if synced.is_broken || series.is_unsure_after(&synced, now) {
-            return self.end_after(from, &synced);
+        if synced.is_broken {
+            self.cx.rounds.census.gaps += 1;
+            let left = self.end_outgoing(from);
+            return self.resume_appends(left);
+        }
+        if series.is_unsure_after(&synced, now, self.cx.rounds.newest_echo) {
+            self.cx.rounds.census.doubts += 1;
+            for shard in self.outgoing_members(from) {
+                self.groups
+                    .touch(shard, &self.cx)
+                    .into_iter()
+                    .for_each(|it| it.doubt_clocks(&mut self.cx, from, &synced));
+            }
         }
         // The answer says nothing for these, so they leave before it counts.
         if !synced.left.is_empty() {
@@ -121,26 +132,12 @@ impl<M: Machine> Log<M> {
             self.resume_appends(left);
         }
         self.cx.rounds.answers += 1;
+        self.cx.rounds.newest_echo = self.cx.rounds.newest_echo.max(synced.stamp);
         self.cx.rounds.to_mut(from).expect("found above").count(&synced, now);
         let through = synced.synced.min(synced.heard);
         while let Some((round, shard, index)) = self.cx.rounds.to_mut(from).and_then(|it| it.pop_synced(through)) {
             self.groups.mark(shard, &self.cx).into_iter().for_each(|group| group.on_synced(from, round, index));
         }
-    }
-
-    /// Ends the series without counting its last answer.
-    fn end_after(&mut self, from: NodeId, synced: &Synced) {
-        let left = self.end_outgoing(from);
-        if synced.is_broken {
-            self.cx.rounds.census.gaps += 1;
-        } else {
-            self.cx.rounds.census.doubts += 1;
-            for &(shard, follower) in &left {
-                let group = self.groups.mark(shard, &self.cx);
-                group.into_iter().for_each(|group| group.doubt_clocks(&mut self.cx, follower, synced));
-            }
-        }
-        self.resume_appends(left);
     }
 
     /// Wakes the groups whose series have fallen silent, since only their own timers can act on that.

@@ -10,7 +10,8 @@
 //! the owner's own `Leave` has come.
 //!
 //! A series knows only the usual case. Whatever else happens, a group leaves it and goes on with appends and heartbeats of its own,
-//! which raft-rs judges: after a new term, a change of members, a gap in the numbers, or a clock that may have stood still.
+//! which raft-rs judges: after a new term, a change of members, or a gap in the numbers. An answer that casts doubt on the clocks is
+//! shown to every group before it counts.
 
 mod incoming;
 mod outgoing;
@@ -39,6 +40,8 @@ pub struct Rounds {
     pub has_unsealed: bool,
     /// How many answers have counted. What was worked out from them holds until it changes.
     pub answers: u64,
+    /// The newest stamp that any follower has echoed, in a series or not.
+    pub newest_echo: Micros,
     pub census: Census,
 }
 

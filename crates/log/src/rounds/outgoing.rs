@@ -124,8 +124,8 @@ impl Outgoing {
     }
 
     /// Whether each group must judge the clocks itself (`group::lost_time`), since one may have stood still or the peer has been away.
-    pub fn is_unsure_after(&self, synced: &Synced, now: Micros) -> bool {
-        self.vouching.stamp + AWAY < now || self.difference.is_broken_by(now, synced.clock)
+    pub fn is_unsure_after(&self, synced: &Synced, now: Micros, newest_echo: Micros) -> bool {
+        self.vouching.stamp + AWAY < newest_echo || self.difference.is_broken_by(now, synced.clock)
     }
 
     pub fn count(&mut self, synced: &Synced, now: Micros) {
