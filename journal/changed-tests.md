@@ -698,3 +698,4 @@ Five tests of the grid changed with [favourites and resting acknowledgements](ma
 | Test | Change |
 |---|---|
 | `loads_go_one_at_a_time_until_a_takeover_needs_them` | It looked just before and after 300 ms, when a busy owner's heir is now long in a hurry. It does that for an idle owner, and the same at 120 ms for a busy one. |
+| `a_slow_machine_lends_its_shards_and_one_that_paused_keeps_them` | With rounds, its machine at 150 times the cost waits 25 ms where it waited 42. That is a mild delay, which the director bears for ten seconds. The machine is now 250 times slower, and must lend as soon as before. |

@@ -11,9 +11,17 @@ Each [round](rounds.md) names the lease that its echo will give. The follower pr
 | The series | The lease |
 |---|---|
 | Has had no round in the last 25 ms, apart from heartbeats, or a lull of 100 ms in the last half second | 250 ms. So an idle cluster sends no more than it did. |
-| Is busy | Four times the longest that an echo has lately taken, from 100 to 250 ms |
+| Is busy | 150 ms, and 1.6 times the longest that an echo has lately taken: from 190 to 250 ms |
 
-A short lease gets a heartbeat after a third of its length, and that one names 250 ms if the lull has lasted. An echo is timed from when its round was due to leave, so the owner's own stalls count. The longest delay halves in 20 s.
+The first in line goes by the lease:
+
+| After this much silence | Under 190 ms | Under 250 ms |
+|---|---|---|
+| It loads one shard at a time, behind its live work | 64 ms | 160 ms |
+| It loads all at once | 120 ms | When it stands |
+| It stands | 228 ms | 300 ms |
+
+A short lease gets a heartbeat after half the first of those times, and that names 250 ms if the lull has lasted. An echo is timed from when its round was due to leave, so the owner's own stalls count. The longest delay halves in 20 s.
 Patience for load is added as before.
 
 ## What failed
@@ -22,15 +30,15 @@ Patience for load is added as before.
 |---|---|
 | Every follower's timers in proportion to its own lease | Followers' leases differ, as when one has not joined. The second in line then stood before the first, and the third won. Only the first in line now goes by the short lease. |
 | A short lease for any two rounds within 25 ms | A lone request's own rounds made an idle owner fail over in a pause of 280 ms, which a story noticed |
-| A floor of 75 ms | Not built. The trial at 30% was no quicker on a busy host, since the load then decides. |
+| Leases from 100 ms, with every timer in proportion, as in the commit "Let a busy owner name a shorter lease, from its round trips" | A new lease within 135 ms. But a stall of 200 ms then cost a takeover, and a story of four such stalls at 70% of the peak had 6,835 refusals where it had none. No round trip foretells the first stall. A large shard's failover waits for its load anyway, so only the load now starts early. |
 
 ## The price
 
-A busy owner that stalls for over 120 ms, with no stall of 30 ms in the last minute, now loses its shards, where it took 300 ms. That is what a quick failover means: until it wakes, it looks dead.
+A busy owner that stalls for 228 to 300 ms, with no long delay in the last minute, now loses its shards. One that stalls for over 64 ms has its heir load them in vain.
 
 ## Runs
 
-In the log's simulator, a busy owner's shard has a new lease within 135 ms at a round trip of 1 ms, and within 380 ms at 40.
+In the log's simulator, a busy owner's shard has a new lease within 240 ms at a round trip of 1 ms, and within 430 ms at 40.
 
 RUNS
 

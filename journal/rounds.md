@@ -36,7 +36,17 @@ A group with nothing to do is *quiescent*. No timer visits it, and its share of 
 
 ## What it gains
 
-NUMBERS
+These are instructions for each request, from `scripts/count`. The log's part is all that is spent inside calls to it, with the coding of its messages. Both columns are one build, in format 8 and in format 9.
+
+| Load | The log, without rounds | With | All, without | With |
+|---|---|---|---|---|
+| `world` | 3,550 | 1,780 | 22,370 | 20,700 |
+| `town` | 3,710 | 1,950 | 30,800 | 29,080 |
+| `market` | 3,570 | 2,400 | 41,790 | 40,950 |
+
+Half of what is left in `market` goes by the byte: 550 for the checksum of each record, and about as much for copies. No other function of the log takes over 140.
+
+IDLE
 
 ## What went wrong
 

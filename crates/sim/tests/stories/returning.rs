@@ -68,7 +68,7 @@ fn a_slow_machine_lends_its_shards_and_one_that_paused_keeps_them() {
     write_for(&mut cluster, &ids, 7 * SECOND);
     assert_eq!((cluster.map().version, owned(&cluster)), (1, 4));
 
-    cluster.machine_mut(3).processor.slowness = 150;
+    cluster.machine_mut(3).processor.slowness = 250;
     let slowed = write_for(&mut cluster, &ids, 2 * SECOND);
     write_for(&mut cluster, &ids, 10 * SECOND);
     assert!(owned(&cluster) <= 1 && !lines_with(&cluster, "slow machine: m3:1 lends").is_empty());
