@@ -46,7 +46,9 @@ impl Node {
                 self.refuse_stranger(from, theirs);
                 return false;
             }
-            if !self.admit_format(theirs.format) {
+            // A peer's build speaks two formats, and one of them is this build's. So a frame that names one further on is garbled.
+            let is_garbled = theirs.format.0 > self.cx.formats.newest.0.saturating_add(1);
+            if is_garbled || !self.admit_format(theirs.format) {
                 return false;
             }
             // A folder that may be of another world must not get this one's id.
