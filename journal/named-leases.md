@@ -40,6 +40,14 @@ A busy owner that stalls for 228 to 300 ms, with no long delay in the last minut
 
 In the log's simulator, a busy owner's shard has a new lease within 240 ms at a round trip of 1 ms, and within 430 ms at 40.
 
-RUNS
+These are the longest waits of `world` on four real nodes, with logs in memory, when one node stops. Nodes and driver shared four cores of a host with a load of over 80, and each figure is one run. No request failed, and only the stopped node's shards changed hands.
+
+| Rate, objects, fault | Before | After | The silence at the first takeover, before and after | The driver's own lag |
+|---|---|---|---|---|
+| 30,000, 200,000, killed | 399 | 330 | 308, 241 | 10 and 12 |
+| 60,000, 500,000, paused | 639 | 594 | 319, 248 | 51 and 147 |
+| 60,000, 500,000, killed | 852 | 573 | 326, 336 | 251 and 47 |
+
+So 350 ms is shown only at the lighter load. In the last run the host's stalls had lengthened the lease, as they should. An hour without a takeover has not been run.
 
 The planted mistake was a follower that promises for less than it echoes. The check for overlapping leases finds it.

@@ -46,7 +46,14 @@ These are instructions for each request, from `scripts/count`. The log's part is
 
 Half of what is left in `market` goes by the byte: 550 for the checksum of each record, and about as much for copies. No other function of the log takes over 140.
 
-IDLE
+In the log's simulator, a hundred idle groups send as many bytes as four, and none is awake. Four real nodes, idle, on a very busy host, used this many ms of CPU a second each, in one run side by side:
+
+| Shards that each node owns | Before | After |
+|---|---|---|
+| 4 | 12.5 | 14.8 |
+| 64 | 39.1 | 28.3 |
+
+So a further idle shard costs half of what it did. The rest is outside the log: each step still visits every owner, and the placement check asks for every group's status. The later build has other changes too.
 
 ## What went wrong
 
