@@ -42,6 +42,11 @@ groups:
         for: 5m
         labels: { severity: ticket }
         annotations: { summary: "Avatars have nearly filled a shard of {{ $labels.instance }}. Join nodes, or give them more memory." }
+      - alert: LanternfallArchiveIsOld
+        expr: max(lanternfall_archive_age_seconds) > 900
+        for: 1m
+        labels: { severity: page }
+        annotations: { summary: "The newest moment that can be restored is over 15 minutes old. See that every part of `lanternfall archive` runs." }
       - alert: LanternfallUpgradeNotEnded
         expr: count(count by (version, commit) (lanternfall_build_info)) > 1
         for: 1d

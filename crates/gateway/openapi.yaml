@@ -327,6 +327,7 @@ paths:
                 type: object
                 required: [transfers]
                 properties:
+                  since_ms: { type: integer, description: "Rows from before this Unix time may be missing. It is 0 if none has been dropped." }
                   transfers:
                     type: array
                     items:
@@ -1425,6 +1426,7 @@ components:
         delay_ms: { type: number, description: How long work has lately waited for a core. }
         sickness: { type: [string, "null"], description: "How it is clearly slower than its partners, if it is." }
         objects: { type: integer, description: With the scripts that its shards keep }
+        archive_age_s: { type: [number, "null"], description: How old the archive's newest moment that can be restored is. }
         restoring: { type: boolean, description: A restore has not finished with one of its shards. }
         operators_share_percent: { type: integer, description: "What avatars and the operators' other objects have of their room, in its fullest shard." }
         requests: { type: integer }

@@ -8,6 +8,6 @@
 
 **Fix.** The mark of [6200](6200-a-spawn-stays-on-a-deleted-script.md) also says that a spawn is of its spawner's own script, and whether that had an `_init`. The start then does what the spawn would have done with the script at hand.
 
-**What is left.** A second backup does not have this mark. It would have to be taken between that spawn and the end of its lookup.
+A second backup, taken between that spawn and the end of its lookup, at first lost the mark. It now has it as a timer with the start's empty name, which a restore gives back to the start. Version 0.3.0 would set that timer aside, so it is left out until the upgrade is finished.
 
-**Test.** The last in `crates/sim/tests/stories/unbound_spawns.rs`.
+**Test.** The last two in `crates/sim/tests/stories/unbound_spawns.rs`.

@@ -2,7 +2,7 @@
 
 use crate::{Order, Parsed, Parts, page_size, require};
 use lanternfall_client::Peek;
-use lanternfall_model::protocol::{Create, ObjectView, Op, Reply, Supply, Transfer, Write};
+use lanternfall_model::protocol::{Create, ObjectView, Op, RecentTransfers, Reply, Supply, Transfer, Write};
 use lanternfall_model::{Cause, Code, Error, Items, Name, Offer, Packed, Principal, check_id, limits, whole};
 use lanternfall_model::{NodeId, Role, ShardMap};
 use serde::{Deserialize, Serialize};
@@ -199,11 +199,14 @@ struct Rows {
 
 pub(crate) fn transfers(parts: Parts) -> Parsed {
     let (id, Rows { limit, supply }) = (parts.id()?, parts.query()?);
-    let show = |reply| {
-        let Reply::Transfers(transfers) = reply else { return None };
-        Some(json!({ "transfers": transfers }))
+    let limit = page_size(limit, 100)?;
+    let show = move |reply| match reply {
+        Reply::RecentTransfers(recent) => Some(json!(recent)),
+        // From a node of version 0.3.0.
+        Reply::Transfers(rows) => Some(json!({ "transfers": rows[..rows.len().min(limit as usize)] })),
+        _ => None,
     };
-    Ok(Order::read(id, Op::Transfers { limit: page_size(limit, 100)?, supply }, show))
+    Ok(Order::read(id, RecentTransfers::request(limit, supply), show))
 }
 
 #[derive(Deserialize)]

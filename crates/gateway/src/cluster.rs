@@ -37,6 +37,9 @@ pub struct NodeLoad {
     objects: u64,
     /// A restore has not finished with one of its shards.
     restoring: bool,
+    /// Of the archive's newest moment that can be restored.
+    #[serde(default)]
+    archive_age_s: Option<f64>,
     operators_share_percent: u64,
     /// The overview merges them.
     bare_names: BareNames,
@@ -72,6 +75,7 @@ impl NodeLoad {
             sickness: status.sickness.map(|sickness| sickness.to_string()),
             objects: status.owned.iter().map(|shard| shard.objects).sum(),
             restoring: status.gauges.restoring_shards > 0,
+            archive_age_s: metrics::archive_age_s(&status.gauges),
             operators_share_percent: status.gauges.operators_share_percent,
             bare_names: BareNames::merge(status.owned.iter().map(|shard| &shard.bare_names)),
             requests: counters.requests,

@@ -63,6 +63,12 @@ pub struct Plan {
 }
 
 impl ShardMap {
+    /// The first and the last slot of each of `shards`.
+    pub fn slot_ranges(&self) -> impl Iterator<Item = (Slot, Slot)> {
+        let last_slots = self.shards.iter().skip(1).map(|next| next.first_slot - 1).chain([Slot::MAX]);
+        self.shards.iter().map(|shard| shard.first_slot).zip(last_slots)
+    }
+
     /// The map of a new cluster. Every founder computes the same one from the same list.
     ///
     /// A node's shards are backed by the next nodes in the list, so the list should put neighbours on different

@@ -2,12 +2,14 @@
 //!
 //! The requests of one round leave at different times, so that trades move on between one shard's capture and the next.
 
+use crate::archives::{self, Link};
 use crate::cluster::{ClientIndex, Cluster, RequestId};
 use crate::faults::Faults;
 use fastrand::Rng;
 use lanternfall_client::Call;
-use lanternfall_model::backup::{Backup, Captured, Cut, Cutter, Page, Round, Row, Settlement, may_pass};
-use lanternfall_model::protocol::{Op, Reply};
+use lanternfall_model::archive::{Ask, Changes};
+use lanternfall_model::backup::{Backup, Captured, Cut, Cutter, Page, Position, Round, Row, Settlement, may_pass};
+use lanternfall_model::protocol::Op;
 use lanternfall_model::{Code, MS, Map, Micros, Name, Principal, SECOND};
 
 /// The longest time over which a round's requests leave, and the time between two looks at their answers.
@@ -15,6 +17,8 @@ const SPREAD: Micros = 80 * MS;
 const POLL: Micros = 20 * MS;
 /// A cut may give way to another backup's after this long without a request.
 const GIVES_WAY: Micros = 3 * SECOND;
+/// An archiver takes further backups of its own accord, until it has so many.
+const LINKS_MAX: usize = 8;
 
 /// A complete backup, with its holds and sends settled.
 #[derive(Clone, Default)]
@@ -47,6 +51,8 @@ struct Taker {
     rng: Rng,
     began: Micros,
     cutter: Cutter,
+    /// The archive's newest link as it began.
+    after: Option<usize>,
 }
 
 /// A round of the cut that is under way.
@@ -59,8 +65,24 @@ struct Asking {
 
 /// A shard's pages so far, and the request for the next unless it has been read.
 struct Part {
-    pages: Vec<Page>,
+    form: Form,
+    pages: Vec<Changes>,
     request: Option<RequestId>,
+}
+
+#[derive(Clone, Copy)]
+enum Form {
+    Whole,
+    Link { since: Option<u64> },
+}
+
+impl Form {
+    fn request(self, take: u64, after: Option<Position>) -> Backup {
+        match self {
+            Form::Whole => Backup::PageWithSerials { take, after },
+            Form::Link { since } => Backup::Archive(Ask::Changes { take, since, after }),
+        }
+    }
 }
 
 pub fn plan(faults: &mut Faults, cluster: &mut Cluster, at: Micros, rng: Rng) {
@@ -70,7 +92,9 @@ pub fn plan(faults: &mut Faults, cluster: &mut Cluster, at: Micros, rng: Rng) {
 
 impl Taker {
     fn begin(client: ClientIndex, mut rng: Rng, faults: &mut Faults, cluster: &mut Cluster) {
-        Taker { client, cutter: Cutter::new(rng.u64(..)), rng, began: cluster.now() }.begin_round(faults, cluster);
+        let after = faults.archive.as_ref().and_then(|archive| archive.links.len().checked_sub(1));
+        Taker { client, cutter: Cutter::new(rng.u64(..)), rng, began: cluster.now(), after }
+            .begin_round(faults, cluster);
     }
 
     fn begin_again(mut self, faults: &mut Faults, cluster: &mut Cluster) {
@@ -109,14 +133,7 @@ impl Taker {
             Ok(Some(cut)) => {
                 // A small world is read at once, so this wait is what lets owners change between the cut and its reading.
                 let wait = self.rng.u64(..GIVES_WAY);
-                let read = move |faults: &mut Faults, cluster: &mut Cluster| {
-                    let first_page = Backup::PageWithSerials { take: cut.take, after: None };
-                    let part =
-                        |shard| Part { pages: vec![], request: Some(self.ask(cluster, shard, first_page.clone())) };
-                    let parts = cut.shards.iter().map(part).collect();
-                    self.read(cut, parts, faults, cluster);
-                };
-                faults.errand_at(cluster.now() + wait, read);
+                faults.errand_at(cluster.now() + wait, move |faults, cluster| self.begin_reading(cut, faults, cluster));
             }
             Err(error) => {
                 assert!(may_pass(&error), "a backup failed for good, with {error}");
@@ -125,13 +142,33 @@ impl Taker {
         }
     }
 
+    /// An archiver reads each shard twice: whole, and then as a link of its chain.
+    fn begin_reading(self, cut: Cut, faults: &mut Faults, cluster: &mut Cluster) {
+        let mut forms = vec![Form::Whole; cut.shards.len()];
+        if let Some(archive) = &faults.archive {
+            let ancestor = |it: &Captured| archive.links[self.after?].ancestor_of((it.first_slot, it.last_slot));
+            forms.extend(cut.captures.iter().map(|it| Form::Link { since: ancestor(it).map(|it| it.0.revision) }));
+        }
+        let part = |(shard, form): (_, Form)| Part {
+            form,
+            pages: vec![],
+            request: Some(self.ask(cluster, shard, form.request(cut.take, None))),
+        };
+        let parts = cut.shards.iter().cycle().zip(forms).map(part).collect();
+        self.read(cut, parts, faults, cluster);
+    }
+
     fn read(self, cut: Cut, mut parts: Vec<Part>, faults: &mut Faults, cluster: &mut Cluster) {
         let take = cut.take;
-        for (shard, Part { pages, request }) in cut.shards.iter().zip(&mut parts) {
+        for at in 0..parts.len() {
+            let (shard, Part { form, pages, request }) = (&cut.shards[at % cut.shards.len()], &mut parts[at]);
             match request.and_then(|request| cluster.outcome(request)).cloned() {
                 None => continue,
-                Some(Ok(Reply::Page(page))) if page.is_first => *pages = vec![*page],
-                Some(Ok(Reply::Page(page))) => pages.push(*page),
+                Some(Ok(reply)) => {
+                    let changes = Changes::of(reply).expect("a request for a page gets one");
+                    pages.retain(|_| !changes.page.is_first);
+                    pages.push(changes);
+                }
                 Some(Err(error)) if may_pass(&error) => {}
                 Some(Err(error)) if error.code == Code::NotFound => {
                     assert!(cluster.now() >= self.began + GIVES_WAY, "a shard has lost a cut that was in use");
@@ -140,32 +177,44 @@ impl Taker {
                 }
                 Some(other) => panic!("a backup failed for good, with {other:?}"),
             }
-            *request = match pages.last().map(|page| page.next) {
-                Some(None) => {
-                    self.ask(cluster, shard, Backup::Abandon { take });
-                    None
-                }
-                next => {
-                    let request = Backup::PageWithSerials { take, after: next.flatten() };
-                    Some(self.ask(cluster, shard, request))
-                }
+            *request = match pages.last().map(|changes| changes.page.next) {
+                Some(None) => None,
+                next => Some(self.ask(cluster, shard, form.request(take, next.flatten()))),
             };
+            if parts.iter().skip(at % cut.shards.len()).step_by(cut.shards.len()).all(|part| part.request.is_none()) {
+                self.ask(cluster, shard, Backup::Abandon { take });
+            }
         }
         if parts.iter().any(|part| part.request.is_some()) {
             return faults.soon(cluster, move |faults, cluster| self.read(cut, parts, faults, cluster));
         }
-        let pages = parts.into_iter().flat_map(|part| part.pages).collect();
-        let taken =
-            Taken { began: self.began, ended: cluster.now(), captures: cut.captures, pages, ..Taken::default() };
-        finish(taken, faults, cluster);
+        self.finish(cut, parts, faults, cluster);
     }
-}
 
-fn finish(mut taken: Taken, faults: &mut Faults, cluster: &mut Cluster) {
-    let holds: usize = taken.rows().map(|row| row.holds.len()).sum();
-    cluster.tell(format!("a backup is complete, with {holds} holds"));
-    taken.versions = taken.rows().map(|row| (row.id.clone(), row.object.version)).collect();
-    let settlement = Settlement::of(taken.captures.clone());
-    taken.pages.iter_mut().for_each(|page| settlement.settle(page));
-    faults.backups.push(taken);
+    fn finish(mut self, cut: Cut, mut parts: Vec<Part>, faults: &mut Faults, cluster: &mut Cluster) {
+        let (linked, settlement) = (parts.split_off(cut.shards.len()), Settlement::of(cut.captures.clone()));
+        let pages = parts.into_iter().flat_map(|part| part.pages).map(|changes| changes.page).collect();
+        let (began, ended, captures) = (self.began, cluster.now(), cut.captures.clone());
+        let mut taken = Taken { began, ended, captures, pages, ..Taken::default() };
+        let holds: usize = taken.rows().map(|row| row.holds.len()).sum();
+        cluster.tell(format!("a backup is complete, with {holds} holds"));
+        taken.versions = taken.rows().map(|row| (row.id.clone(), row.object.version)).collect();
+        taken.pages.iter_mut().for_each(|page| settlement.settle(page));
+        faults.backups.push(taken);
+
+        let Some(archive) = &mut faults.archive else { return };
+        let text = |(captured, part): (_, Part)| archives::text_of(captured, part.pages, &settlement);
+        let shards = Vec::from_iter(cut.captures.iter().zip(linked).map(text));
+        // An archiver may be killed before it has told every shard.
+        for (address, (shard, _)) in cut.shards.iter().zip(&shards).filter(|_| self.rng.u8(..8) > 0) {
+            let ask = Ask::Restorable { revision: shard.revision, unix_ms: ended / MS };
+            archives::ask(cluster, self.client, address, ask);
+        }
+        let owners =
+            cut.captures.iter().zip(&cut.shards).map(|(it, id)| (it.first_slot, cluster.owner_of(id))).collect();
+        archive.links.push(Link { after: self.after, shards, whole: faults.backups.len() - 1, owners });
+        if archive.links.len() < LINKS_MAX && (self.rng.bool() || ended < archive.busy_until) {
+            self.begin_again(faults, cluster);
+        }
+    }
 }

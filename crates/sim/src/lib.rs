@@ -3,6 +3,7 @@
 //! [`Cluster`] is the simulated machinery, which tests can script. [`run_seed`] draws a scenario, a workload and faults
 //! from one number, plays them on a cluster, and has the checkers judge the history. `docs/testing.md` says more.
 
+mod archives;
 mod asks;
 mod backups;
 mod chance;

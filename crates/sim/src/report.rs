@@ -26,6 +26,17 @@ pub struct RareFaults {
     pub blank_founders: u64,
 }
 
+/// What archivers have taken.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Archived {
+    pub rows: u64,
+    /// Each is of one shard.
+    pub increments: u64,
+    /// Of those, the ones whose shard has split, or changed its owner, since the backup before.
+    pub across_splits: u64,
+    pub across_owners: u64,
+}
+
 /// How much the checkers had to judge. A run that passes with little here has shown little.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Tally {
@@ -38,6 +49,7 @@ pub struct Tally {
     pub overloaded: u64,
     pub denied: u64,
     pub backups: u64,
+    pub archived: Archived,
     pub mishaps: Mishaps,
     pub rare_faults: RareFaults,
     pub fast_paths: FastPaths,
@@ -75,6 +87,7 @@ impl Tally {
             overloaded: count(Code::Overloaded),
             denied: count(Code::Denied),
             backups: history.ending.backups.len() as u64,
+            archived: Archived::default(),
             mishaps: history.cluster.mishaps,
             rare_faults: history.cluster.rare_faults,
             fast_paths: history.cluster.fast_paths,
@@ -94,6 +107,10 @@ impl Tally {
         self.overloaded += other.overloaded;
         self.denied += other.denied;
         self.backups += other.backups;
+        self.archived.rows += other.archived.rows;
+        self.archived.increments += other.archived.increments;
+        self.archived.across_splits += other.archived.across_splits;
+        self.archived.across_owners += other.archived.across_owners;
         self.mishaps.frames_lost += other.mishaps.frames_lost;
         self.mishaps.frames_late += other.mishaps.frames_late;
         self.mishaps.gaps += other.mishaps.gaps;
@@ -137,6 +154,9 @@ impl fmt::Display for Tally {
             f,
             "; {frames_lost} frames lost, {frames_late} late, {gaps} gaps in the grid, {bystanders} bystanders failed"
         )?;
+        let Archived { rows, increments, across_splits, across_owners } = self.archived;
+        write!(f, "; {rows} rows archived, and {increments} shards' increments, ")?;
+        write!(f, "{across_splits} across a split and {across_owners} across a change of owner")?;
         let RareFaults { stops, wrong_wall_clocks, old_disks_with_a_loss, blank_founders } = self.rare_faults;
         write!(f, "; {stops} whole stops, {wrong_wall_clocks} wrong wall clocks, ")?;
         write!(

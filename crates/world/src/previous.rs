@@ -138,3 +138,13 @@ pub fn forms_of_records(format: Format) -> Forms {
 pub fn lacks_packed_snapshots(format: Format) -> bool {
     format <= PREVIOUS
 }
+
+/// Version 0.3.0 would set aside the timer that carries an `EarlySpawn` through a backup.
+pub fn backs_up_no_early_spawns(format: Format) -> bool {
+    format <= PREVIOUS
+}
+
+/// Format 8 has no `Effect::Archive`, no `Backing::Transfer` and no `Backup::Archive`.
+pub fn lacks_archive(format: Format) -> bool {
+    format <= PREVIOUS
+}

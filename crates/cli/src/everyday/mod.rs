@@ -3,6 +3,7 @@
 //! Whatever concerns an object goes through the client library, which already finds owners and resends safely. Only
 //! what a node's gateway gathers (logs, status and tokens) is asked over HTTP.
 
+mod archive;
 mod avatars;
 mod backup;
 mod connect;
@@ -106,8 +107,12 @@ pub enum Command {
     Upgrade(With<upgrade::Args>),
     /// Save a running world to a file, with no transfer in half
     Backup(With<backup::take::Args>),
-    /// Fill an empty cluster, of any size, from a backup
+    /// Fill an empty cluster, of any size, from a backup or an archive
     Restore(With<backup::restore::Args>),
+    /// Keep copying a world's history and backups to a folder
+    Archive(With<archive::Args>),
+    /// Print the trades, mints and burns of an item or an object, from an archive
+    Audit(With<archive::audit::Args>),
 }
 
 #[derive(clap::Args)]
@@ -224,8 +229,11 @@ pub fn runtime() -> tokio::runtime::Runtime {
 }
 
 pub fn run(command: Command) -> ExitCode {
-    use Command::{Get, List, Logs, Status, Top, Trace, Transfers, Watch};
-    if matches!(command, Get(_) | List(_) | Logs(_) | Status(_) | Top(_) | Trace(_) | Transfers(_) | Watch(_)) {
+    use Command::{Audit, Get, List, Logs, Status, Top, Trace, Transfers, Watch};
+    if matches!(
+        command,
+        Audit(_) | Get(_) | List(_) | Logs(_) | Status(_) | Top(_) | Trace(_) | Transfers(_) | Watch(_)
+    ) {
         terminal::note_only_reads();
     }
     match command {
@@ -253,6 +261,8 @@ pub fn run(command: Command) -> ExitCode {
         Command::Status(with) => with.run(status::run),
         Command::Backup(with) => with.run(backup::take::run),
         Command::Restore(with) => with.run(backup::restore::run),
+        Command::Archive(with) => with.run(archive::run),
+        Command::Audit(with) => with.run(archive::audit::run),
         Command::Token(with) => with.change(|it| &it.once, tokens::run),
         Command::Creator(with) => with.run(creators::run),
         Command::Upgrade(with) => with.run(upgrade::run),

@@ -36,6 +36,7 @@ struct Node {
     ready: bool,
     why_unready: Option<String>,
     restoring: bool,
+    archive_age_s: Option<f64>,
     operators_share_percent: u64,
     waiting: u64,
     draining: bool,
@@ -119,6 +120,9 @@ fn show_nodes(mut nodes: Vec<Node>, machines: &[MachineLoad], mut risks: Vec<Str
     say(format_args!("{up} of {} nodes up, with {objects} objects and scripts", nodes.len()));
     if nodes.iter().any(|node| node.restoring) {
         say("a restore has not finished: no timer runs, and no backup can be taken");
+    }
+    if let Some(age_s) = nodes.iter().filter_map(|node| node.archive_age_s).reduce(f64::min) {
+        say(format_args!("the archive's newest moment that can be restored is {age_s:.0} s old"));
     }
     if let Some(warning) = describe_crowding(&nodes) {
         say(warning);

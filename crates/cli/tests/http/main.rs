@@ -3,6 +3,7 @@
 #[path = "../cluster/mod.rs"]
 mod cluster;
 
+mod archive;
 mod avatars;
 mod backup;
 mod batches;
@@ -19,6 +20,7 @@ mod deploys;
 mod descriptors;
 mod diagnosis;
 mod doubts;
+mod drill;
 mod failed;
 mod faithful;
 mod frames;

@@ -5,6 +5,7 @@
 use super::{
     Backup, Body, Key, Letter, Object, Small, StorePart, Timer, Transfer, Watch, split_avatar_mark, without_marks,
 };
+use crate::archive::Ask;
 use crate::deliveries::{Delivery, Kind, Stage};
 use crate::messages::{check_stored_id, split_topic};
 use crate::protocol::{Outcome, Reply};
@@ -33,6 +34,7 @@ impl Backup {
             Backup::RestoreAnswer { letter, outcome } => check_receipt(outcome).and(letter.check()),
             Backup::RestoreHandler { caller, .. } => caller.as_deref().map_or(Ok(()), Letter::check),
             Backup::RestoreHistory(transfers) => transfers.iter().try_for_each(Transfer::check),
+            Backup::Archive(Ask::Attend(it)) => require(it.part.is_valid(), "there is no such part"),
             _ => Ok(()),
         }
     }
@@ -138,7 +140,9 @@ impl Timer {
     pub(super) fn check(&self) -> Result<(), Error> {
         let is_period = |ms| (limits::TIMER_PERIOD_MS_MIN..NUMBER_END).contains(&ms);
         require(self.every_ms.is_none_or(is_period) && self.in_ms < NUMBER_END, "a timer's time is out of range")?;
-        check_name("handler", handler_of(&self.name)).and(self.args.check_saved("a timer's args"))
+        // The one with no name says how its object was spawned, and runs no handler.
+        let name = if self.name.is_empty() { Ok(()) } else { check_name("handler", handler_of(&self.name)) };
+        name.and(self.args.check_saved("a timer's args"))
     }
 }
 

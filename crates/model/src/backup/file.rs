@@ -35,6 +35,9 @@ pub struct Header {
     /// As in `TokenRequest::RestoreWards`.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub wards: Vec<(u64, Vec<u64>)>,
+    /// The time before which some shard's history may lack rows. Since format 8.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub history_since_ms: Option<u64>,
 }
 
 /// Whether it looks like a backup of any format, whole or not.
@@ -262,38 +265,57 @@ pub struct PageText {
     revision: u64,
 }
 
+/// The page must have been settled. Each handler comes after its source.
+pub fn lines_of(page: Page) -> impl Iterator<Item = Line> {
+    // With no `..`, a new kind of record cannot be forgotten here.
+    #[rustfmt::skip]
+    let Page {
+        scripts, rows, keys, letters, answers, transfers, handlers, sources, stores, deliveries, clock_ms: _,
+        revision: _, unix_ms: _, is_first: _, next: _, bytes: _,
+    } = page;
+    let object = |backup::Row { id, object, plans, .. }| Line::Object { id, contents: object, plans };
+    let handler = |backup::Handler { object, code, frame, caller }| Line::Handler { object, code, frame, caller };
+    (scripts.into_iter().map(Line::Script))
+        .chain(rows.into_iter().map(object))
+        .chain(stores.into_iter().map(|(object, part)| Line::Store { object, part }))
+        .chain(deliveries.into_iter().map(|(object, delivery)| Line::Delivery { object, delivery }))
+        .chain(keys.into_iter().map(Line::Key))
+        .chain(letters.into_iter().map(Line::Letter))
+        .chain(answers.into_iter().map(Line::Answer))
+        .chain(transfers.into_iter().map(Line::Transfer))
+        .chain(sources.into_iter().map(Line::Source))
+        .chain(handlers.into_iter().map(handler))
+}
+
 impl PageText {
     /// The page must have been settled.
     pub fn of(page: Page) -> PageText {
-        // With no `..`, a new kind of record cannot be forgotten here.
-        #[rustfmt::skip]
-        let Page {
-            scripts, rows, keys, letters, answers, transfers, handlers, sources, stores, deliveries, clock_ms,
-            revision, unix_ms: _, is_first: _, next: _, bytes: _,
-        } = page;
-        let object = |backup::Row { id, object, plans, .. }| Line::Object { id, contents: object, plans };
-        let handler = |backup::Handler { object, code, frame, caller }| Line::Handler { object, code, frame, caller };
-        let lines = (scripts.into_iter().map(Line::Script))
-            .chain(rows.into_iter().map(object))
-            .chain(stores.into_iter().map(|(object, part)| Line::Store { object, part }))
-            .chain(deliveries.into_iter().map(|(object, delivery)| Line::Delivery { object, delivery }))
-            .chain(keys.into_iter().map(Line::Key))
-            .chain(letters.into_iter().map(Line::Letter))
-            .chain(answers.into_iter().map(Line::Answer))
-            .chain(transfers.into_iter().map(Line::Transfer))
-            .chain(handlers.into_iter().map(handler));
-        PageText { sources, clock_ms, revision, ..PageText::of_lines(lines) }
+        let mut text = PageText { clock_ms: page.clock_ms, revision: page.revision, ..PageText::default() };
+        lines_of(page).for_each(|line| text.push(line));
+        text
     }
 
-    fn of_lines(lines: impl IntoIterator<Item = Line>) -> PageText {
-        let mut page = PageText::default();
-        for line in lines {
-            page.summary.count(&line);
-            serde_json::to_writer(&mut page.text, &line).expect("every record has a JSON form");
-            page.text.push(b'\n');
-            page.ends.push(page.text.len());
+    /// A source or a shard's counters are left to the writer.
+    pub fn push(&mut self, line: Line) {
+        match line {
+            Line::Source(source) => self.sources.push(source),
+            Line::Counters { clock_ms, revision } => {
+                self.clock_ms = self.clock_ms.max(clock_ms);
+                self.revision = self.revision.max(revision);
+            }
+            line => self.put(&line),
         }
-        page
+    }
+
+    fn put(&mut self, line: &Line) {
+        self.summary.count(line);
+        serde_json::to_writer(&mut self.text, line).expect("every record has a JSON form");
+        self.text.push(b'\n');
+        self.ends.push(self.text.len());
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.text.len()
     }
 
     pub fn objects_and_scripts(&self) -> u64 {
@@ -322,7 +344,9 @@ impl<W: Write> Writer<W> {
     }
 
     fn write(&mut self, line: Line) -> io::Result<()> {
-        self.write_text(PageText::of_lines([line]))
+        let mut page = PageText::default();
+        page.put(&line);
+        self.write_text(page)
     }
 
     pub fn write_text(&mut self, mut page: PageText) -> io::Result<()> {

@@ -127,6 +127,7 @@ pub enum Backup {
     },
     /// Begins a restore at [`CLAIMED`]'s shard, or gets `exists` if any has ever begun there. So no two write to one cluster.
     ClaimForRestore,
+    Archive(crate::archive::Ask),
 }
 
 /// The object that every `Backup::ClaimForRestore` is for. It need not exist.

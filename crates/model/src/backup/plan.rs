@@ -6,6 +6,7 @@ use super::restoring::{Mail, Round, are_inseparable, batched, history_rounds};
 use super::{
     Answer, Backup, Key, Plans, Script, Small, Source, Transfer, UNKNOWN_VERSION, address_of, shard_addresses,
 };
+use crate::archive::{self, Ask, Slots};
 use crate::protocol::{Op, Outcome, Reply};
 use crate::source::unmarked;
 use crate::{Code, Error, Items, Map, Name, Packed, Set, ShardMap, Slot, script_object_id};
@@ -110,6 +111,8 @@ enum Step {
     Belongings,
     Batches(Vec<Request>),
     Starts,
+    /// The parts of a restore wait for each other.
+    Meeting(archive::Stage),
 }
 
 /// What a first reading keeps of the file. Objects, keys and handlers may be many, so they are read again.
@@ -119,6 +122,8 @@ pub struct Restore<F> {
     blocks: Vec<Extent>,
     threads: usize,
     pub batch_len: usize,
+    /// It is one part of a restore from an archive.
+    is_part: bool,
     pub header: Header,
     pub summary: Summary,
     /// The records that cannot be restored, so far.
@@ -190,9 +195,7 @@ fn id_of(script: &Script) -> Name {
 
 /// A request for each shard, which names the slots that the map gives it. One that has split since answers `conflict`.
 fn to_every_shard(map: &ShardMap, make: impl Fn((Slot, Slot)) -> Backup) -> Vec<Request> {
-    let last_slots = map.shards.iter().skip(1).map(|next| next.first_slot - 1).chain([Slot::MAX]);
-    let slots = map.shards.iter().map(|shard| shard.first_slot).zip(last_slots);
-    shard_addresses(map).into_iter().zip(slots).map(|(id, slots)| request(id, make(slots))).collect()
+    shard_addresses(map).into_iter().zip(map.slot_ranges()).map(|(id, slots)| request(id, make(slots))).collect()
 }
 
 impl<F: Read + Seek + Send> Restore<F> {
@@ -266,6 +269,7 @@ impl<F: Read + Seek + Send> Restore<F> {
             blocks,
             threads,
             batch_len: BATCH_LEN,
+            is_part: false,
             header,
             summary,
             set_aside,
@@ -292,6 +296,25 @@ impl<F: Read + Seek + Send> Restore<F> {
         to_every_shard(map, |slots| Backup::BeginRestore { slots, clock_ms: self.clock_ms, revision: self.revision })
     }
 
+    /// Makes this one part of a restore, whose file has the records of these slots and the mail of all.
+    pub fn share(&mut self, slots: Slots) {
+        self.is_part = true;
+        self.mail.own_slots = Some(slots);
+    }
+
+    /// These follow the beginning, and may be repeated. A backup of format 7 or earlier has none, so any cluster can take it.
+    pub fn terms(&self, map: &ShardMap) -> Vec<Request> {
+        let (history_since_ms, closes) = (self.header.history_since_ms, self.is_part);
+        let terms = |slots| Backup::Archive(Ask::Restore { slots, history_since_ms, closes });
+        if closes || history_since_ms.is_some() { to_every_shard(map, terms) } else { Vec::new() }
+    }
+
+    /// A part's stages pause at each meeting. This goes on, and says what all the parts must first have ended.
+    pub fn pass_meeting(&mut self) -> Option<archive::Stage> {
+        let &Step::Meeting(stage) = self.steps.front()? else { return None };
+        self.steps.pop_front().map(|_| stage)
+    }
+
     /// These come after the last stage, and may be repeated.
     pub fn ending(&self, map: &ShardMap) -> Vec<Request> {
         to_every_shard(map, |slots| Backup::FinishRestore { slots })
@@ -305,8 +328,17 @@ impl<F: Read + Seek + Send> Restore<F> {
         let batches = Vec::from_iter(batches.map(requests_of));
         let others = deploys.iter().sum::<usize>() + batches.iter().map(Vec::len).sum::<usize>() + self.dormant.len();
         self.steps.extend((0..deploys.into_iter().max().unwrap_or(0)).map(Step::Deploys));
-        self.steps.extend([Step::StandIns, Step::ObjectsAndKeys, Step::Belongings]);
-        self.steps.extend(batches.into_iter().map(Step::Batches).chain([Step::Starts]));
+        use archive::Stage::{Belongings, Letters, ObjectsAndKeys, Scripts, Started};
+        self.steps.extend([
+            Step::StandIns,
+            Step::Meeting(Scripts),
+            Step::ObjectsAndKeys,
+            Step::Meeting(ObjectsAndKeys),
+        ]);
+        self.steps.extend([Step::Belongings, Step::Meeting(Belongings)]);
+        self.steps.extend(batches.into_iter().map(Step::Batches));
+        self.steps.extend([Step::Meeting(Letters), Step::Starts, Step::Meeting(Started)]);
+        self.steps.retain(|step| self.is_part || !matches!(step, Step::Meeting(_)));
         let Summary { objects, keys, suspended_handlers, .. } = self.summary;
         others as u64 + self.belonging_count + objects + keys + suspended_handlers
     }
@@ -373,7 +405,7 @@ impl<F: Read + Seek + Send> Restore<F> {
     pub fn next_stage(&mut self, map: &ShardMap) -> Option<Stage<'_>> {
         self.reroute_strays(map);
         let (is_first, revision) = (self.header.format == file::OLDEST_FORMAT, self.revision);
-        let step = self.steps.pop_front()?;
+        let step = self.steps.pop_front_if(|step| !matches!(step, Step::Meeting(_)))?;
         let Restore { scripts, refused_scripts, sources, mail, dormant, belonging_lines, dormant_lines, .. } = self;
         let (sources, mail, dormant, dormant_lines) = (&*sources, &*mail, &*dormant, &*dormant_lines);
         let dormant_lines = || dormant_lines.lock().expect("no thread has panicked");
@@ -386,6 +418,7 @@ impl<F: Read + Seek + Send> Restore<F> {
                     .map(|source| Ok(deploy(id_of(script), source, is_first || is_unversioned(script, source))))
             })),
             Step::StandIns => Box::new(refused_scripts.iter().map(|id| Ok(deploy(id.clone(), STAND_IN, false)))),
+            Step::Meeting(_) => unreachable!("`pass_meeting` takes those"),
             Step::Batches(requests) => Box::new(requests.into_iter().map(Ok)),
             Step::ObjectsAndKeys => {
                 let (map, shards) = (map.clone(), shard_addresses(map));

@@ -1,6 +1,7 @@
 //! How a restore shapes its requests.
 
 use super::{Answer, Backup, Body, Letter, LetterId, Small, Transfer, address_of, shard_addresses};
+use crate::archive::Slots;
 use crate::deliveries::Delivery;
 use crate::{Error, Map, Name, ShardMap, format_name, limits, slot_of, wire};
 use serde::Serialize;
@@ -111,6 +112,8 @@ pub struct Mail {
     /// Where the letters are whose keys were made by the backup, and so are news to their receivers.
     newly_keyed: Map<LetterId, usize>,
     refusals: Map<LetterId, Error>,
+    /// In a part of a restore, the slots whose objects it posts and answers for.
+    pub own_slots: Option<Slots>,
 }
 
 impl Mail {
@@ -122,13 +125,18 @@ impl Mail {
         self.letters.push(letter);
     }
 
+    fn is_own(&self, id: &Name) -> bool {
+        self.own_slots.is_none_or(|(first, last)| (first..=last).contains(&slot_of(id)))
+    }
+
     /// The letter, if its receiver must be told its key.
     pub fn newly_keyed(&self, id: LetterId) -> Option<Box<Letter>> {
         self.newly_keyed.get(&id).map(|at| Box::new(self.letters[*at].clone()))
     }
 
     pub fn restore_answer(&self, Answer { letter, outcome }: Answer) -> Option<(Name, Backup)> {
-        self.newly_keyed(letter).map(|letter| (letter.to.clone(), Backup::RestoreAnswer { letter, outcome }))
+        let letter = self.newly_keyed(letter).filter(|letter| self.is_own(&letter.to));
+        letter.map(|letter| (letter.to.clone(), Backup::RestoreAnswer { letter, outcome }))
     }
 
     pub fn add_refusal(&mut self, Answer { letter, outcome }: Answer) {
@@ -138,7 +146,7 @@ impl Mail {
     /// A send that was refused goes on its sender's list of failures. Posted again, it could run after later ones.
     pub fn rounds(&self, unix_ms: u64) -> Vec<Round> {
         let (mut letters, mut refused) = (Vec::new(), Round::new());
-        for letter in &self.letters {
+        for letter in self.letters.iter().filter(|letter| self.is_own(&letter.from)) {
             let (Body::Send { name, args }, Some(error)) = (&letter.body, self.refusals.get(&letter.id)) else {
                 letters.push(letter.clone());
                 continue;

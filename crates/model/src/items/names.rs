@@ -72,6 +72,12 @@ impl Serials {
     }
 }
 
+/// Whether the item is the one that is `wanted`, one of that kind, or a successor of that first serial.
+pub fn is_named_by(item: &str, wanted: &str) -> bool {
+    let mark = if wanted.contains('#') { '.' } else { '#' };
+    item.strip_prefix(wanted).is_some_and(|rest| rest.is_empty() || rest.starts_with(mark))
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

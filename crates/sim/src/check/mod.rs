@@ -15,6 +15,7 @@ macro_rules! require {
 
 mod access;
 mod age;
+pub mod archives;
 mod backups;
 pub mod bans;
 pub mod copies;

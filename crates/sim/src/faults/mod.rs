@@ -10,6 +10,7 @@ mod old_disks;
 
 pub use freezes::{Freeze, FrozenReign};
 
+use crate::archives::{self, Archive};
 use crate::backups::{self, Taken};
 use crate::chance::{Mix, spread};
 use crate::cluster::MachineNumber;
@@ -112,6 +113,8 @@ pub struct Faults {
     /// The machines whose wall clocks have been behind, and those whose clocks have been ahead.
     wrong_walls: [Set<MachineNumber>; 2],
     pub backups: Vec<Taken>,
+    /// There is one if the backups are an archiver's.
+    pub archive: Option<Archive>,
 }
 
 impl Faults {
@@ -130,6 +133,7 @@ impl Faults {
             has_wall_jumped: false,
             wrong_walls: Default::default(),
             backups: Vec::new(),
+            archive: None,
         };
         for node in cluster.nodes() {
             faults.drift(cluster, node);
@@ -169,6 +173,10 @@ impl Faults {
         if let Some(flood) = &plan.flood {
             let mut rng = faults.rng.fork();
             load::plan_flood(&mut faults, plan, flood, start, &mut rng);
+        }
+        // Format 8 has no archive, and one seed in four keeps to plain backups.
+        if scenario.backups > 0 && !scenario.has_upgrade && !scenario.seed.is_multiple_of(4) {
+            archives::plan(&mut faults, cluster, start + scenario.storm, Rng::with_seed(scenario.seed.rotate_left(41)));
         }
         for _ in 0..scenario.backups {
             let (at, rng) = (plan.sendings[faults.rng.usize(..plan.sendings.len())].at, faults.rng.fork());

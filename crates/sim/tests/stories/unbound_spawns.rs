@@ -138,3 +138,27 @@ fn a_restored_handler_spawns_its_own_script_in_the_shape_that_it_knows() {
         }
     }
 }
+
+#[test]
+fn a_second_backup_during_that_spawns_lookup_keeps_its_shape_too() {
+    let mut cluster = world();
+    as_cleo(&mut cluster, "till", Op::Deploy { source: OLD_TILL.into() });
+    let home = cluster.owner_of(&script_object_id("cleo", "till")).unwrap();
+    let regions = Vec::from_iter((1..=5).filter(|node| *node != home).map(|node| cluster.id_on(node, "town")));
+    let client = cluster.add_client(Principal::operator(), false);
+    for bank in regions.iter().map(|region| format!("{region}:bank")) {
+        make(&mut cluster, &bank, "till");
+        cluster.submit(client, Call::new(&*bank, crate::strangers::event("open", json!(false))));
+        cluster.run_for(100 * MS);
+        cluster.call(&bank, Op::SetScript { script: "kit".into(), init: false }).unwrap();
+    }
+    as_cleo(&mut cluster, "till", Op::Deploy { source: NEW_TILL.into() });
+    let mut second = restored(&mut cluster);
+    hide_scripts(&mut second);
+    second.run_for(10 * SECOND);
+    let mut third = restored(&mut second);
+    third.run_for(5 * SECOND);
+    for region in regions {
+        assert_eq!(ask(&mut third, &format!("{region}:branch")), Ok(json!(500)), "{region}");
+    }
+}

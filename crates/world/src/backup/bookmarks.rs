@@ -3,6 +3,7 @@
 use crate::directory::TOKENS_ID;
 use crate::ledger::Ledger;
 use crate::table::PARTS;
+use lanternfall_model::archive::Changes;
 use lanternfall_model::backup::{Page, StorePart};
 use lanternfall_model::stores::entry_bytes;
 use lanternfall_model::{Code, Error, Name};
@@ -27,12 +28,12 @@ struct Bookmark {
 pub struct Bookmarks(Vec<Bookmark>);
 
 impl Bookmarks {
-    pub fn page(&mut self, ledger: &Ledger, at: u64) -> Result<(Page, Option<u64>), Error> {
+    pub fn page(&mut self, ledger: &Ledger, at: u64) -> Result<(Changes, Option<u64>), Error> {
         let number = (at - FIRST_STORE_PAGE) as usize;
         let from = number.checked_sub(1).map_or(Some(Bookmark::default()), |at| self.0.get(at).cloned());
         let from = from.ok_or_else(|| Code::Invalid.because("the capture has no such page"))?;
         let mut page = crate::backup::export::blank_page(ledger);
-        let Some(next) = fill(&mut page, ledger, &from) else { return Ok((page, None)) };
+        let Some(next) = fill(&mut page.page, ledger, &from) else { return Ok((page, None)) };
         self.0.extend((number == self.0.len()).then_some(next));
         Ok((page, Some(at + 1)))
     }

@@ -2,14 +2,16 @@
 
 use crate::backup::DORMANT_UNTIL_MS;
 use crate::backup::frame::HandlerFrame;
+use crate::backup::since::Since;
 use crate::directory::{self, BANS_ID, Bans, MAP_ID, Register, TokenRows};
 use crate::ledger::{
-    EarlySpawn, Exported, Hold, INIT_TIMER, KeyClaim, Kind, Ledger, Object, SavedHandler, SavedKey, Timer, TimerSet,
-    Verdict, Watch, is_start_timer,
+    EarlySpawn, Exported, Hold, INIT_TIMER, KeyClaim, Kind, Ledger, Note, Object, SavedHandler, SavedKey, Timer,
+    TimerSet, Verdict, Watch, is_start_timer,
 };
 use crate::table::{Key, PARTS, Table};
 use crate::versions::{LATER, dropped_in, sources_for_backup, versions_in};
 use crate::{Letter, Sender};
+use lanternfall_model::archive::Changes;
 use lanternfall_model::backup::{Answer, Body, LetterId, Lists, PAGE_BYTES, Page, Row};
 use lanternfall_model::messages::creator_of_feed;
 use lanternfall_model::protocol::{Op, Outcome, Reply};
@@ -17,16 +19,23 @@ use lanternfall_model::{Code, Error, Name, OPERATOR, Packed, backup, format_name
 use std::cell::LazyCell;
 use std::sync::Arc;
 
-const TABLES: u64 = 8;
+/// The last two are the generations of notes, which only an increment has.
+const TABLES: u64 = 10;
+/// What a row counts for beside its records, which bounds how many one page looks at.
+const ROW_BYTES: usize = 64;
+/// The same for a row that an increment leaves out.
+const PASSED_ROW_BYTES: usize = 16;
 
-pub fn blank_page(&Ledger { unix_ms, clock_ms, revision, .. }: &Ledger) -> Page {
-    Page { unix_ms, clock_ms, revision, ..Page::default() }
+pub fn blank_page(&Ledger { unix_ms, clock_ms, revision, calendar, .. }: &Ledger) -> Changes {
+    let page = Page { unix_ms, clock_ms, revision, ..Page::default() };
+    Changes { page, timer_ms: clock_ms + calendar.lead_ms, ..Changes::default() }
 }
 
 /// `at` is a part of one of the tables, and a position in it. Also returns that of the next page.
-pub fn page(ledger: &Ledger, take: u64, at: u64) -> Result<(Page, Option<u64>), Error> {
+pub fn page(ledger: &Ledger, take: u64, since: Option<Since>, at: u64) -> Result<(Changes, Option<u64>), Error> {
     let Exported { objects, keys, verdicts, outbox, handlers } = ledger.exported();
-    let mut export = Export { ledger, take, page: blank_page(ledger), next: None };
+    let mut rest = Changes { since: since.map(|since| since.revision), ..blank_page(ledger) };
+    let mut export = Export { ledger, take, since, page: std::mem::take(&mut rest.page), rest, next: None };
     let oldest_first = LazyCell::new(|| ledger.handlers_oldest_first());
     let rank_of = |id: &u64| oldest_first.partition_point(|older| older < id) as u32;
     for part in at >> 32..TABLES * PARTS as u64 {
@@ -35,13 +44,19 @@ pub fn page(ledger: &Ledger, take: u64, at: u64) -> Result<(Page, Option<u64>), 
             0 if part == 0 => export.history(from),
             0 if part == 1 => export.departed(from),
             0 => {}
-            1 => export.part(objects, from, Export::object),
+            1 => export.part(objects, from, Export::object_if_changed),
+            2 if since.is_some() => {}
             2 => export.part(keys, from, Export::key),
             3 => export.part(verdicts, from, |export, _, verdict| export.transfer(verdict)),
             4 => export.part(outbox, from, Export::letter),
             5 => export.answers(from),
             6 => export.deliveries(from),
-            _ => export.part(handlers, from, |export, id, handler| export.handler(*id, rank_of(id), handler)),
+            7 => export.part(handlers, from, |export, id, handler| export.handler(*id, rank_of(id), handler)),
+            table => {
+                let Some(since) = since else { break };
+                export
+                    .part(since.generation(table as usize - 8), from, |export, note, at| export.note(since, note, *at))
+            }
         }
         if export.next.is_some() {
             break;
@@ -53,7 +68,7 @@ pub fn page(ledger: &Ledger, take: u64, at: u64) -> Result<(Page, Option<u64>), 
     };
     match export.page.rows.iter().find(is_dormant) {
         Some(row) => Err(Code::Invalid.because(format!("a restore has not finished with {}", row.id))),
-        None => Ok((export.page, export.next)),
+        None => Ok((Changes { page: export.page, ..export.rest }, export.next)),
     }
 }
 
@@ -68,6 +83,12 @@ pub fn lists(ledger: &Ledger) -> Lists {
     }
 }
 
+/// A backup has the mark of a spawn of its spawner's own script as a timer with the start's name. `script_for_backup` has the other mark.
+fn early_spawn_in(timers: &TimerSet) -> Option<backup::Timer> {
+    let spawn = timers.get(&INIT_TIMER).and_then(EarlySpawn::of).filter(|spawn| *spawn != EarlySpawn::ByName)?;
+    Some(backup::Timer { name: INIT_TIMER, in_ms: 0, every_ms: None, args: spawn.to_args(), serial: None })
+}
+
 /// A restore breaks ties by this order. It makes all overdue timers due at once, so those must be listed as they fell due.
 fn in_order_of_firing(timers: &TimerSet, now_ms: u64) -> impl Iterator<Item = Timer> {
     let mut timers = timers.in_order_of_setting();
@@ -79,7 +100,10 @@ fn in_order_of_firing(timers: &TimerSet, now_ms: u64) -> impl Iterator<Item = Ti
 struct Export<'a> {
     ledger: &'a Ledger,
     take: u64,
+    since: Option<Since<'a>>,
     page: Page,
+    /// All but its page.
+    rest: Changes,
     next: Option<u64>,
 }
 
@@ -94,7 +118,7 @@ fn script_for_backup(kind: &Kind, init: Option<&Timer>) -> Option<Name> {
     if kind.creator != OPERATOR && init.and_then(EarlySpawn::of) == Some(EarlySpawn::ByName) {
         return kind.script_name().map(|name| format_name!("{name}{LATER}"));
     }
-    if kind.is_creators() { kind.script_name() } else { kind.script.clone() }
+    kind.script_in_backups()
 }
 
 impl Export<'_> {
@@ -104,7 +128,7 @@ impl Export<'_> {
                 self.next = Some(position);
                 return;
             }
-            self.page.bytes += 64;
+            self.page.bytes += ROW_BYTES;
             add(self, row);
         }
     }
@@ -115,11 +139,48 @@ impl Export<'_> {
 
     /// Both halves of a split keep the earlier history, and each gives its own objects'.
     fn history(&mut self, from: u64) {
-        self.rows(self.ledger.history.runs(), from, |Export { ledger, page, .. }, run| {
-            for transfer in run.filter(|transfer| ledger.has_slot(slot_of(&transfer.id))) {
-                add(&mut page.transfers, transfer, &mut page.bytes);
+        self.rows(self.ledger.history.runs(), from, |Export { ledger, since, page, rest, .. }, run| {
+            for (id, row) in run.map(|row| (row.id(), row)).filter(|(id, _)| ledger.has_slot(slot_of(id))) {
+                if since.is_some_and(|since| row.version <= since.revision) {
+                    rest.older_transfers += 1;
+                    page.bytes += PASSED_ROW_BYTES;
+                } else {
+                    add(&mut page.transfers, backup::Transfer { id, record: row.record() }, &mut page.bytes);
+                }
             }
         });
+    }
+
+    fn object_if_changed(&mut self, id: &Name, object: &Object) {
+        match self.since {
+            Some(since) if !since.shows_in_row(id, object) => self.page.bytes -= ROW_BYTES - PASSED_ROW_BYTES,
+            _ => self.object(id, object),
+        }
+    }
+
+    /// Both halves of a split keep the earlier notes, and each gives its own objects'.
+    fn note(&mut self, since: Since, note: &Note, at: u64) {
+        let ledger = self.ledger;
+        if !since.is_news(note, at) {
+            return;
+        }
+        match note {
+            Note::Object(id) => {
+                let object = ledger.objects.get(id).filter(|object| !since.shows_in_row(id, object));
+                object.into_iter().for_each(|object| self.object(id, object));
+            }
+            Note::Gone(id) if ledger.has_slot(slot_of(id)) => {
+                add(&mut self.rest.gone, id.clone(), &mut self.page.bytes)
+            }
+            Note::Stored { id, store, key } if ledger.objects.get(id).is_some() => {
+                let value = ledger.store_of(id, store).map_or(Packed::NIL, |store| store.get(key));
+                let part = backup::StorePart { store: store.clone(), entries: vec![(key.clone(), value)] };
+                add(&mut self.page.stores, (id.clone(), part), &mut self.page.bytes);
+            }
+            Note::Key(hash) => ledger.keys.get(hash).into_iter().for_each(|key| self.key(hash, key)),
+            Note::ForgottenKey(hash) => self.rest.forgotten_keys.push(*hash),
+            Note::Gone(_) | Note::Stored { .. } | Note::Kinds => {}
+        }
     }
 
     fn departed(&mut self, from: u64) {
@@ -165,7 +226,10 @@ impl Export<'_> {
         };
         let plans = ledger.plans.get(id).cloned().map(|plans| backup::Plans {
             awaits_init: plans.timers.get(&INIT_TIMER).is_some(),
-            timers: in_order_of_firing(&plans.timers, now_ms).map(timer).collect(),
+            timers: early_spawn_in(&plans.timers)
+                .into_iter()
+                .chain(in_order_of_firing(&plans.timers, now_ms).map(timer))
+                .collect(),
             watches: plans.watches.into_iter().map(watch).collect(),
         });
         let hold =

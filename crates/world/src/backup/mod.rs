@@ -1,10 +1,12 @@
 //! A ledger as the pages of a backup, and the forms in which a restore gets it back.
 //!
 //! `export` pages through everything but the stores, which `bookmarks` does. `frame` has a suspended handler.
+//! `since` picks what goes into an increment.
 
 pub mod bookmarks;
 pub mod export;
 pub mod frame;
+pub mod since;
 
 use lanternfall_model::backup::file::Line;
 use lanternfall_model::{Error, limits};

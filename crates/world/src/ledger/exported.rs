@@ -29,7 +29,7 @@ impl Ledger {
             stores: _, committed: _,
             // These describe this cluster, and a restored one has its own.
             shard: _, first_slot: _, last_slot: _, splits: _, map_version: _, cuts: _, also_heard: _, baseline: _,
-            is_restoring: _, restored_ms: _, is_untrimmed: _,
+            is_restoring: _, restored_ms: _, is_untrimmed: _, archive: _,
             // These are worked out from the rest.
             key_use: _, bare_names: _, attachments: _, sizes: _, store_sizes: _, undelivered_sizes: _, failed_sizes: _,
             refused_senders: _, totals: _,

@@ -1,12 +1,14 @@
 //! A shard's latest transfers, mints and burns, for support questions.
 //!
 //! They are appended to one ring for the whole shard, and found by scanning it. A list for each object would cost
-//! every purchase a cache miss on each of eight copies.
+//! every purchase a cache miss on each of eight copies. An entry with an empty id is no row, and names the token's holder
+//! who asked for the row before it.
 
 use bytes::Bytes;
+use lanternfall_model::archive::Mark;
 use lanternfall_model::backup::Transfer;
 use lanternfall_model::protocol::TransferRecord;
-use lanternfall_model::{Items, Packed, wire};
+use lanternfall_model::{Items, Name, Packed, wire};
 use serde::{Deserialize, Serialize};
 use std::collections::VecDeque;
 
@@ -21,30 +23,85 @@ pub struct History {
     newest: Vec<u8>,
 }
 
-/// The object, the other side, what it gave and got, its version, and the time.
-type Row<'a> = (&'a [u8], &'a str, &'a [u8], &'a [u8], u64, u64);
+#[derive(Deserialize)]
+pub struct Entry<'a> {
+    id: &'a [u8],
+    pub with: &'a str,
+    gave: &'a [u8],
+    got: &'a [u8],
+    pub version: u64,
+    pub unix_ms: u64,
+}
 
-fn rows_in(mut chunk: &[u8]) -> impl Iterator<Item = Row<'_>> {
+pub fn entries_in(mut chunk: &[u8]) -> impl Iterator<Item = Entry<'_>> {
     std::iter::from_fn(move || wire::take(&mut chunk).ok())
 }
 
-fn record_of((_, with, gave, got, version, unix_ms): Row) -> TransferRecord {
-    let (gave, got) = (Items(Packed::from_bytes(gave)).counts(), Items(Packed::from_bytes(got)).counts());
-    TransferRecord { with: with.into(), gave, got, version, unix_ms }
+impl Entry<'_> {
+    pub fn id(&self) -> Name {
+        String::from_utf8_lossy(self.id).into()
+    }
+
+    /// Who asked for the row before this entry, unless this is a row itself.
+    pub fn holder(&self) -> Option<&str> {
+        self.id.is_empty().then_some(self.with)
+    }
+
+    pub fn mark(&self) -> Mark {
+        Mark { revision: self.version, unix_ms: self.unix_ms }
+    }
+
+    /// What its object gave and got, with unique items' properties.
+    pub fn sides(&self) -> (Items, Items) {
+        (Items(Packed::from_bytes(self.gave)), Items(Packed::from_bytes(self.got)))
+    }
+
+    pub fn record(&self) -> TransferRecord {
+        let ((gave, got), Entry { with, version, unix_ms, .. }) = (self.sides(), self);
+        TransferRecord {
+            with: (*with).into(),
+            gave: gave.counts(),
+            got: got.counts(),
+            version: *version,
+            unix_ms: *unix_ms,
+        }
+    }
+}
+
+/// A transfer of thousands of kinds makes a chunk that counts as several.
+fn weight<'a>(chunks: impl Iterator<Item = &'a Bytes>) -> usize {
+    chunks.map(|chunk| chunk.len() / CHUNK_BYTES).sum()
 }
 
 impl History {
-    pub fn push(&mut self, id: &str, with: &str, gave: &Items, got: &Items, version: u64, unix_ms: u64) {
-        wire::put(&mut self.newest, &(id, with, gave, got, version, unix_ms));
+    /// `evicted` gets each chunk that leaves the ring to make room.
+    pub fn push(
+        &mut self,
+        id: &str,
+        (with, gave, got): (&str, &Items, &Items),
+        Mark { revision, unix_ms }: Mark,
+        mut evicted: impl FnMut(Bytes),
+    ) {
+        wire::put(&mut self.newest, &(id, with, gave, got, revision, unix_ms));
         if self.seal_if_full() {
             // Two at a time, so that a ring which a restore overfilled goes back to its size.
             for _ in 0..2 {
-                // A transfer of thousands of kinds makes a chunk that counts as several.
-                if self.full.iter().map(|chunk| chunk.len() / CHUNK_BYTES).sum::<usize>() > CHUNKS {
-                    self.full.pop_front();
+                if weight(self.full.iter().skip(1)) >= CHUNKS {
+                    self.full.pop_front().into_iter().for_each(&mut evicted);
                 }
             }
         }
+    }
+
+    /// Names the token's holder who asked for the newest row.
+    pub fn push_holder(&mut self, by: &str, mark: Mark, evicted: impl FnMut(Bytes)) {
+        self.push("", (by, &Items::NONE, &Items::NONE), mark, evicted);
+    }
+
+    /// Rows up to here may have been dropped. Only a full ring has dropped any.
+    pub fn dropped(&self) -> Mark {
+        let oldest = self.full.front().filter(|_| weight(self.full.iter()) >= CHUNKS);
+        oldest.and_then(|chunk| entries_in(chunk).next()).map_or_else(Mark::default, |entry| entry.mark())
     }
 
     /// Drops nothing to make room, since a shard may inherit from several.
@@ -63,7 +120,7 @@ impl History {
         is_full
     }
 
-    fn chunks(&self) -> impl DoubleEndedIterator<Item = &[u8]> {
+    pub fn chunks(&self) -> impl DoubleEndedIterator<Item = &[u8]> {
         self.full.iter().map(|chunk| &**chunk).chain([self.newest.as_slice()])
     }
 
@@ -85,15 +142,14 @@ impl History {
     }
 
     /// Every row, oldest first, in runs that are cheap to skip.
-    pub fn runs(&self) -> impl Iterator<Item = impl Iterator<Item = Transfer>> {
-        let transfer = |row: Row| Transfer { id: String::from_utf8_lossy(row.0).into(), record: record_of(row) };
-        self.chunks().map(move |chunk| rows_in(chunk).map(transfer))
+    pub fn runs(&self) -> impl Iterator<Item = impl Iterator<Item = Entry<'_>>> {
+        self.chunks().map(|chunk| entries_in(chunk).filter(|entry| entry.holder().is_none()))
     }
 
     /// The rows past version `after`, newest first.
     pub fn of(&self, id: &str, after: u64) -> impl Iterator<Item = TransferRecord> {
-        let own_in = move |chunk| rows_in(chunk).filter(|row| row.0 == id.as_bytes()).collect::<Vec<_>>();
+        let own_in = move |chunk| entries_in(chunk).filter(|row| row.id == id.as_bytes()).collect::<Vec<_>>();
         let rows = self.chunks().rev().flat_map(move |chunk| own_in(chunk).into_iter().rev());
-        rows.map(record_of).filter(move |record| record.version > after)
+        rows.filter(move |row| row.version > after).map(|row| row.record())
     }
 }

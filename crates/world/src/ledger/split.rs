@@ -47,7 +47,7 @@ impl Ledger {
         #[rustfmt::skip]
         let Ledger {
             first_slot, last_slot, objects, state_versions, stores, undelivered, stays, sensors, told, plans, holds,
-            handlers, outbox, verdicts, keys,
+            handlers, outbox, verdicts, keys, archive,
             // `split_off` has set these.
             shard: _, splits: _, cuts: _, is_untrimmed: _,
             // Both halves keep these whole.
@@ -74,6 +74,7 @@ impl Ledger {
         outbox.retain_part(part, |_, letter| is_own(&letter.sender.object));
         verdicts.retain_part(part, |_, verdict| is_own(&verdict.coordinator));
         keys.retain_part(part, |_, key| slots.contains(&key.slot));
+        archive.keep_own(part, &slots);
     }
 
     fn count_own(&mut self, part: usize) -> Option<()> {

@@ -1,13 +1,12 @@
 //! Reads a cut's shards side by side. Each is tried again by itself, and is kept in memory until it is whole.
 
-use super::{PATIENCE, call, patiently, progress, unexpected};
+use super::{PATIENCE, call, lower_priority, patiently, progress, unexpected};
 use crate::everyday::window::Window;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use indicatif::ProgressBar;
 use lanternfall_client::Client;
-use lanternfall_model::backup::file::PageText;
-use lanternfall_model::backup::{Backup, Captured, Cut, KEEP_MS, PAGE_BYTES, Page, Position, Settlement};
-use lanternfall_model::protocol::Reply;
+use lanternfall_model::archive::Changes;
+use lanternfall_model::backup::{Backup, Captured, Cut, KEEP_MS, PAGE_BYTES, Position, Settlement};
 use lanternfall_model::{Error, Name};
 use std::cell::RefCell;
 use std::sync::Arc;
@@ -21,13 +20,26 @@ const HELD_BYTES_MAX: usize = 1 << 30;
 /// One object's timers can make a page of megabytes, which takes this long on a slow line.
 const PAGE_TIMEOUT_MS: u32 = 20_000;
 
+/// How the shards are asked for, and what is kept of each page.
+pub trait Form {
+    type Page: Send + 'static;
+
+    fn request(&self, take: u64, captured: &Captured, after: Option<Position>) -> Backup;
+    /// This is most of a backup's work, and runs on other threads.
+    fn page(changes: Changes, settlement: &Settlement) -> std::io::Result<Self::Page>;
+    /// With scripts.
+    fn objects_in(page: &Self::Page) -> u64;
+}
+
 /// All of one shard.
-pub struct Part {
-    pub pages: Vec<PageText>,
+pub struct ReadShard<P> {
+    pub captured: Captured,
+    pub pages: Vec<P>,
     _memory: OwnedSemaphorePermit,
 }
 
-pub struct Reader<'a> {
+pub struct Reader<'a, F> {
+    form: F,
     client: &'a Client,
     cut: &'a Cut,
     settlement: Arc<Settlement>,
@@ -37,12 +49,14 @@ pub struct Reader<'a> {
     progress: ProgressBar,
 }
 
-impl<'a> Reader<'a> {
-    pub fn new(client: &'a Client, cut: &'a Cut) -> Reader<'a> {
+impl<'a, F: Form> Reader<'a, F> {
+    /// `cut` may have only some of the shards, and `settlement` is that of all.
+    pub fn new(client: &'a Client, cut: &'a Cut, settlement: Settlement, form: F) -> Reader<'a, F> {
         Reader {
+            form,
             client,
             cut,
-            settlement: Arc::new(Settlement::of(cut.captures.clone())),
+            settlement: Arc::new(settlement),
             memory: Arc::new(Semaphore::new(HELD_BYTES_MAX)),
             window: RefCell::new(Window::up_to(BYTES_IN_FLIGHT)),
             window_changed: Notify::new(),
@@ -50,7 +64,7 @@ impl<'a> Reader<'a> {
         }
     }
 
-    pub async fn read_all(&self, parts: mpsc::UnboundedSender<Part>) -> anyhow::Result<()> {
+    pub async fn read_all(&self, parts: mpsc::UnboundedSender<ReadShard<F::Page>>) -> anyhow::Result<()> {
         let mut shards = Vec::from_iter(self.cut.shards.iter().zip(&self.cut.captures));
         // Neighbouring shards often share an owner. Addresses are unrelated to slots, so their order spreads the load.
         shards.sort_by_key(|(address, _)| *address);
@@ -64,46 +78,47 @@ impl<'a> Reader<'a> {
         Ok(())
     }
 
-    async fn read(&self, shard: &Name, captured: &Captured) -> anyhow::Result<Part> {
+    async fn read(&self, shard: &Name, captured: &Captured) -> anyhow::Result<ReadShard<F::Page>> {
         let memory = self.memory.clone().acquire_many_owned(captured.bytes.min(HELD_BYTES_MAX) as u32).await?;
-        let count = |pages: &[PageText]| pages.iter().map(PageText::objects_and_scripts).sum();
-        let (mut pages, mut next) = (Vec::new(), Some(self.fetch(shard, None, captured.bytes.min(PAGE_BYTES)).await?));
-        while let Some(mut page) = next.take() {
-            if page.is_first {
+        let count = |pages: &[F::Page]| pages.iter().map(F::objects_in).sum();
+        let request = |after| self.form.request(self.cut.take, captured, after);
+        let first = self.fetch(shard, request(None), captured.bytes.min(PAGE_BYTES)).await?;
+        let (is_whole, mut pages, mut next) = (first.since.is_none(), Vec::new(), Some(first));
+        while let Some(changes) = next.take() {
+            if changes.page.is_first {
                 self.progress.dec(count(&pages));
                 pages.clear();
             }
-            let (after, bytes, settlement) = (page.next, page.bytes, self.settlement.clone());
+            let (after, bytes, settlement) = (changes.page.next, changes.page.bytes, self.settlement.clone());
             let text = tokio::task::spawn_blocking(move || {
-                settlement.settle(&mut page);
-                PageText::of(page)
+                lower_priority();
+                F::page(changes, &settlement)
             });
             if after.is_some() {
-                next = Some(self.fetch(shard, after, bytes).await?);
+                next = Some(self.fetch(shard, request(after), bytes).await?);
             }
-            let text = text.await?;
-            self.progress.inc(text.objects_and_scripts());
+            let text = text.await??;
+            self.progress.inc(F::objects_in(&text));
             pages.push(text);
         }
         let (kept, sent) = (captured.objects, count(&pages));
-        anyhow::ensure!(sent == kept, "a shard kept {kept} objects and scripts, and sent {sent}");
+        anyhow::ensure!(sent == kept || !is_whole, "a shard kept {kept} objects and scripts, and sent {sent}");
+        self.progress.inc(kept.saturating_sub(sent));
         _ = self.client.request(call(shard, Backup::Abandon { take: self.cut.take }, KEEP_MS)).await;
-        Ok(Part { pages, _memory: memory })
+        Ok(ReadShard { captured: captured.clone(), pages, _memory: memory })
     }
 
     /// `bytes` is how large the page is likely to be.
-    async fn fetch(&self, shard: &Name, after: Option<Position>, bytes: usize) -> Result<Page, Error> {
+    async fn fetch(&self, shard: &Name, request: Backup, bytes: usize) -> Result<Changes, Error> {
         patiently(PATIENCE, async || {
             while !self.window.borrow().has_room() {
                 self.window_changed.notified().await;
             }
             let place = self.window.borrow_mut().enter(bytes, Instant::now());
-            let page = Backup::PageWithSerials { take: self.cut.take, after };
-            let request = call(shard, page, PAGE_TIMEOUT_MS);
-            let outcome = self.client.request(request).await;
+            let outcome = self.client.request(call(shard, request.clone(), PAGE_TIMEOUT_MS)).await;
             self.window.borrow_mut().leave(place, Instant::now());
             self.window_changed.notify_waiters();
-            if let Reply::Page(page) = outcome? { Ok(*page) } else { Err(unexpected()) }
+            Changes::of(outcome?).ok_or_else(unexpected)
         })
         .await
     }

@@ -5,10 +5,12 @@ use crate::ledger::{Delta, Effect};
 use crate::owner::Owner;
 use crate::owner::code::scripts::no_such_script;
 use crate::owner::schedule::queue::Work;
+use crate::request::access::asker_of;
 use crate::request::write::patch_of;
 use crate::request::{Caller, Job, no_such_object};
-use lanternfall_model::protocol::{Op, Outcome, Reply, Revision, Supply, Write};
-use lanternfall_model::{Code, Error, Name, OPERATOR, Packed, SCRIPT_PREFIX, check_new_id};
+use lanternfall_model::items::SUPPLY;
+use lanternfall_model::protocol::{Op, Outcome, RecentTransfers, Reply, Revision, Supply, Write};
+use lanternfall_model::{Code, Error, Name, OPERATOR, Packed, SCRIPT_PREFIX, check_new_id, limits};
 use lanternfall_script::Script;
 use std::sync::Arc;
 
@@ -19,7 +21,7 @@ impl Owner {
         let (id, before) = (&job.object, self.books.revision);
         let outcome = match &job.op {
             Op::Write(write) => self.write(id, write, cx),
-            Op::Supply(supply) => self.supply(id, supply, cx),
+            Op::Supply(supply) => self.supply(id, supply, &job.caller, cx),
             Op::Delete if id.starts_with(SCRIPT_PREFIX) => return self.delete_script(job, cx),
             Op::SetScript { script, init } => {
                 let (script, init) = (script.clone(), *init);
@@ -57,7 +59,7 @@ impl Owner {
                 };
                 match &create.script {
                     Some(script) if self.code.scripts.is_deleted(kind) => Err(no_such_script(script)),
-                    _ => Ok(Reply::Version(self.create(id, kind, create, cx))),
+                    _ => Ok(Reply::Version(self.create(id, kind, create, job.caller.holder_name(), cx))),
                 }
             }
             Op::Transfer(_) => return self.begin_transfer(job, cx),
@@ -113,6 +115,19 @@ impl Owner {
         self.answer(job.origin, outcome.map(|()| Reply::Result { result: taken, version: 0 }), unlogged, cx);
     }
 
+    pub(super) fn show_transfers(&self, job: &Job, limit: u32, supply: bool) -> Reply {
+        let (limit, wants_since) = RecentTransfers::split_limit(limit);
+        let rows = self.books.transfers_of(&job.object, asker_of(&job.caller).is_none());
+        let rows = rows.filter(|row| supply || row.with != SUPPLY);
+        let transfers = rows.take((limit as usize).min(limits::LIST_PAGE)).collect();
+        match wants_since {
+            true => {
+                Reply::RecentTransfers(Box::new(RecentTransfers { transfers, since_ms: self.books.history_since_ms() }))
+            }
+            false => Reply::Transfers(transfers),
+        }
+    }
+
     fn write(&mut self, id: &Name, write: &Write, cx: &Context) -> Outcome {
         let object = self.books.objects.get(id).ok_or_else(|| no_such_object(id))?;
         let patch = patch_of(object, write)?;
@@ -128,14 +143,14 @@ impl Owner {
         Ok(Reply::Version(version))
     }
 
-    fn supply(&mut self, id: &Name, Supply { write, mint, burn }: &Supply, cx: &Context) -> Outcome {
+    fn supply(&mut self, id: &Name, Supply { write, mint, burn }: &Supply, caller: &Caller, cx: &Context) -> Outcome {
         // What is minted can be burned in the same request.
         let (debit, credit) = (burn.minus(mint), mint.minus(burn));
         if !self.can_exchange(id, &debit, &credit, true)? {
             return Err(Code::Conflict.because(format!("trades under way have reserved {id}'s items; try again")));
         }
         self.write(id, write, cx)?;
-        self.record_supply(id, &credit, &debit, cx);
+        self.record_supply_for(caller.holder_name(), id, (&credit, &debit), cx);
         Ok(Reply::Version(self.books.objects.get(id).expect("`can_exchange` found it").version))
     }
 

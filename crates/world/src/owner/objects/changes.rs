@@ -1,7 +1,7 @@
 //! An object's creation, its changes of state and items, and its removal.
 
 use crate::context::Context;
-use crate::ledger::{Effect, object_bytes};
+use crate::ledger::{ArchiveEffect, Effect, object_bytes};
 use crate::owner::Owner;
 use crate::request::no_such_object;
 use crate::versions::is_deleted;
@@ -12,16 +12,22 @@ use lanternfall_model::{ATTACHMENT_MARK, Code, Error, Items, Name, Packed, Set, 
 const SMALL_BYTES: usize = 256;
 
 impl Owner {
-    /// Returns the new object's version.
-    pub(in crate::owner) fn create(&mut self, id: &Name, kind: u32, create: &Create, cx: &mut Context) -> u64 {
+    /// Returns the new object's version. `by` is the token's holder, if a client asks.
+    pub(in crate::owner) fn create(
+        &mut self,
+        id: &Name,
+        kind: u32,
+        create: &Create,
+        by: Option<&Name>,
+        cx: &mut Context,
+    ) -> u64 {
         let (state, items) = (Packed::EMPTY_MAP.patched(&create.state), Items::NONE.plus(&create.items));
         self.record(Effect::Create { id: id.clone(), kind, state, items: Items::NONE }, cx);
-        self.record_supply(id, &items, &Items::NONE, cx);
+        let version = self.record_supply_for(by, id, (&items, &Items::NONE), cx);
         // A spawn has overtaken a client's creation, which waits for its script.
         if self.schedule.queues.is_parked(id) {
             self.unpark(id, &self.books.kinds[kind as usize].creator.clone(), cx.link.now);
         }
-        let version = self.books.revision;
         if self.code.scripts.kinds[kind as usize].state_version > 1 {
             self.set_state_version(id, self.code.scripts.kinds[kind as usize].state_version, cx);
         }
@@ -103,6 +109,23 @@ impl Owner {
             }
         }
         self.check_growth(&self.books.kinds[kind as usize].creator, new.saturating_sub(old))
+    }
+
+    /// Also logs the token's holder, if a client has asked. Returns the revision of the last change before that.
+    pub(in crate::owner) fn record_supply_for(
+        &mut self,
+        by: Option<&Name>,
+        id: &Name,
+        (minted, burned): (&Items, &Items),
+        cx: &Context,
+    ) -> u64 {
+        let before = self.books.revision;
+        self.record_supply(id, minted, burned, cx);
+        let revision = self.books.revision;
+        if let Some(by) = by.filter(|_| revision > before) {
+            self.record_asker(ArchiveEffect::By(by.clone()), cx);
+        }
+        revision
     }
 
     pub(in crate::owner) fn record_supply(&mut self, id: &Name, minted: &Items, burned: &Items, cx: &Context) {

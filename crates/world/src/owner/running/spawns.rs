@@ -106,7 +106,7 @@ impl Owner {
         let creator = self.books.kinds[handler.start.kind as usize].creator.clone();
         let kind_name = self.kind_of_spawn(handler.start.kind, &script);
         let (kind, child) = (self.kind(&creator, &kind_name, cx), spawn_id(&handler.start.event.object, name));
-        let version = self.create(&child, kind, &Create { script, state, ..Create::default() }, cx);
+        let version = self.create(&child, kind, &Create { script, state, ..Create::default() }, None, cx);
         let (is_own, has_init) = (kind == handler.start.kind, handler.script.has_handler(&INIT));
         // The state has the shape that this handler's code knows, whatever has been deployed since.
         if is_own {

@@ -1,0 +1,151 @@
+//! `lanternfall archive`, and the folder that it keeps. `lanternfall_model::archive` has the protocol, and `docs/archive.md`
+//! the files.
+//!
+//! `copying` fills the history and `audit` searches it. `taking` adds to the backups, `chain` reads them, and `pruning` removes
+//! what is too old.
+
+pub mod audit;
+mod backups;
+pub mod chain;
+mod copying;
+pub mod folder;
+mod history;
+pub mod meeting;
+mod pruning;
+mod sorting;
+mod taking;
+
+use super::Common;
+use super::backup::patiently;
+use crate::terminal::warn;
+use anyhow::Context;
+use copying::Copier;
+use folder::Folder;
+use lanternfall_client::Client;
+use lanternfall_model::archive::Part;
+use lanternfall_model::{Code, Error};
+use std::path::PathBuf;
+use std::time::Duration;
+use taking::Taker;
+use tokio::signal::unix::{SignalKind, signal};
+
+/// The pause after a failure doubles from the first of these to the second, since each try at a backup freezes the world.
+const PAUSES: (Duration, Duration) = (Duration::from_millis(500), Duration::from_secs(16));
+const YEAR_S: u64 = 365 * 86_400;
+
+#[derive(clap::Args)]
+#[command(after_help = "It runs until it is stopped. Copy the folder off the site with any tool.
+Example:\n  lanternfall archive /backups/world")]
+pub struct Args {
+    /// The archive's folder, which serves one world
+    dir: PathBuf,
+    #[command(flatten)]
+    plan: Plan,
+    // Suits a timer or a test. Off because shards keep only so many unread rows, and a run that stays finds no gap. Not
+    // measured. See journal/archive.md.
+    /// Take one backup, catch up with the history, and end
+    #[arg(long)]
+    once: bool,
+}
+
+#[derive(Clone, Copy, clap::Args)]
+struct Plan {
+    /// How often to take a whole backup
+    #[arg(long, value_name = "S", default_value_t = 3_600, value_parser = clap::value_parser!(u64).range(1..=YEAR_S))]
+    backup_every_s: u64,
+    /// How often to save what has changed, between whole backups
+    #[arg(long, value_name = "S", default_value_t = 300, value_parser = clap::value_parser!(u64).range(1..=YEAR_S))]
+    increment_every_s: u64,
+    /// How long to keep history and backups. The newest backup is always kept
+    #[arg(long, value_name = "DAYS", default_value = "30", value_parser = days)]
+    keep_days: Duration,
+    /// Share the work among N processes that see the same folder. The first says when to take a backup
+    #[arg(long, value_name = "I/N", default_value = "1/1")]
+    part: Part,
+}
+
+fn days(text: &str) -> Result<Duration, &'static str> {
+    let span = text.parse().ok().and_then(|days: f64| Duration::try_from_secs_f64(days * 86_400.0).ok());
+    span.ok_or("give a number of days that is not negative")
+}
+
+/// An RFC 3339 time, in Unix milliseconds.
+pub fn moment(text: &str) -> Result<u64, &'static str> {
+    let time =
+        text.parse::<jiff::Timestamp>().map_err(|_| "give a time with its offset, such as 2027-01-10T08:30:00Z")?;
+    Ok(time.as_millisecond().try_into().unwrap_or(0))
+}
+
+fn now_ms() -> u64 {
+    jiff::Timestamp::now().as_millisecond().try_into().unwrap_or(0)
+}
+
+/// The nodes of 0.3.0 would not understand an archiver's requests.
+pub fn check_format(client: &Client) -> Result<(), Error> {
+    match lanternfall_world::lacks_archive(client.map().format) {
+        true => {
+            Err(Code::Refused
+                .because("this needs the cluster's upgrade to be finished: see `lanternfall upgrade status`"))
+        }
+        false => Ok(()),
+    }
+}
+
+pub async fn run(Args { dir, plan, once }: Args, common: &Common) -> anyhow::Result<()> {
+    let (mut interrupt, mut terminate) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
+    let cluster = common.cluster_file()?;
+    let connect = async || {
+        let client = common.connect(&cluster).await?;
+        let world = client.world().ok_or_else(|| Code::Refused.because("the cluster is still starting"))?;
+        Ok((client, world))
+    };
+    let (client, world) = patiently(common.timeout(), connect).await?;
+    if client.holder().role != lanternfall_model::Role::Operator {
+        return Err(Code::Denied.because("only an operator can archive").into());
+    }
+    check_format(&client)?;
+    let folder = Folder::create(&dir, world)?;
+    let _locks = folder.lock(plan.part)?;
+    let mut copier = Copier::open(&client, &folder, plan.part)?;
+    let mut taker = Taker::new(&client, &folder, plan, common);
+    let work = async {
+        if once {
+            copier.catch_up().await?;
+            let taken = taker.take_one().await.context("no backup was written")?;
+            copier.catch_up().await?;
+            common.answer(&taken, &taken);
+            return Ok(());
+        }
+        let copying = keep_trying("the history", async || copier.follow().await);
+        let taking = keep_trying("a backup", async || taker.take_when_due().await.map(|it| common.answer(&it, &it)));
+        tokio::try_join!(copying, taking).map(drop)
+    };
+    let ended = tokio::select! {
+        ended = work => ended,
+        _ = interrupt.recv() => stopped(once),
+        _ = terminate.recv() => stopped(once),
+    };
+    taker.abandon().await;
+    ended
+}
+
+fn stopped(once: bool) -> anyhow::Result<()> {
+    if once { Err(anyhow::anyhow!("interrupted")) } else { Ok(()) }
+}
+
+/// A cluster's troubles pass, and so may a full disk. Only a token that is refused or a folder of another past cannot.
+async fn keep_trying(what: &str, mut work: impl AsyncFnMut() -> anyhow::Result<()>) -> anyhow::Result<()> {
+    let mut pause = PAUSES.0;
+    loop {
+        let Err(failure) = work().await else {
+            pause = PAUSES.0;
+            continue;
+        };
+        if failure.downcast_ref::<Error>().is_some_and(|error| matches!(error.code, Code::Denied | Code::Invalid)) {
+            return Err(failure);
+        }
+        warn(format_args!("warning: {what} could not be saved, and will be tried again: {failure:#}"));
+        tokio::time::sleep(pause).await;
+        pause = PAUSES.1.min(2 * pause);
+    }
+}

@@ -1,0 +1,53 @@
+# The archive
+
+**Problem.** A shard keeps its last 2 MiB of history. One creator pushed a theft out of that in four seconds, and the answer was a plain empty list.
+A backup was one whole copy by one process, so a lost site lost everything since the last one. At 400 million objects that copy is an estimated 900 GB.
+
+## How a shard knows what has changed
+
+| Option | Verdict |
+|---|---|
+| Copy every log entry | Not built. At 44 bytes an event that is an estimated 76 TB a day, and it needs a second way to restore. |
+| Keep the last cut in memory, and compare the two ledgers page by page | Not built, though it costs an event nothing and cannot miss a change. Only one reign would have the old cut, so each failover, loan or split would give a whole shard. One handover among 16 shards is 6% of the world. It also pins the old copy of every changed row for good. |
+| Hash buckets of rows, and compare the hashes | Not built. With 1% changed, a bucket could hold only four objects, and every increment would hash the whole world. |
+| **Objects' revisions, and notes of the rest** | Each object already has the revision of its last change. A change of state, items or stay therefore costs nothing new. |
+
+A note is for what a revision does not show: a delete, one key of a store, an idempotency key, and a timer, watch, sensor or `state_version`.
+Effects make the notes, so they are in the ledger, and they pass through failovers, moves and splits as everything else does. Without an archiver, an effect pays one test of a pointer.
+The match in `ledger/archive/changes.rs` names every effect, so a new one cannot be forgotten.
+
+- Notes lie in two generations. Dropping the older is then one step, and a backup that fails half-way loses nothing.
+- Past their bound the notes are dropped, and the next increment has the shard whole. A whole backup is just an increment in which every shard is whole, so there is one format and one reader.
+- A key that is made and forgotten between two cuts leaves no note. The same for a spawn that is destroyed would have been wrong: an object's life is only the low 32 bits of a version, so a very old object can seem new.
+- Handlers, letters, answers and deliveries go whole into every increment. Most do not outlast five minutes. A world with very many long sleepers pays for that.
+- An object with a repeating timer always goes in, since one mark moves all of a shard's ticks.
+- An object with a hold always goes in. Its verdict may have come in another shard, with no change to its own row.
+
+Timers and keys store the time that they have left, so the merge subtracts how far the shard's clocks have moved.
+The history is cut by a count: an increment says how many older rows its ring still has. A version would not do, since restored rows are in no order of version, and one trade's legs can straddle two chunks.
+
+## The history
+
+The cursor is a revision for each range of slots. Both halves of a split count on from their parent, so a split needs no handover, and neither does a change in the number of parts.
+The first plan was a longer ring. But every list of transfers scans the ring, and every backup copies it. So evicted chunks go to a queue of their own, which only the archiver reads.
+
+`by` is an entry with an empty id behind its row, so rows keep their bytes and a script's trade pays nothing. A transfer's other side learns the holder from its `Prepare`.
+
+Files are named for the hour of writing, and not of the rows. Each write then touches one file, and a cursor that names its length makes the two atomic.
+
+## Parts
+
+The archiver's parts meet in the folder, which they must share anyway for pruning. A restore's parts meet in the cluster, so each machine can have its own copy of the folder.
+Each part repeats how far it has come to one shard's owner, which keeps that only in memory. Logging it would have left a mark on a cluster that a damaged file must not change.
+
+A restore in parts ends the old tokens last, and not first, since that cuts the other parts off. The cluster is closed meanwhile.
+Only a restore from an archive closes it. One from a file must still work on a cluster of format 8, and its documented behaviour stays.
+
+A restore merges the chain into an ordinary backup in a temporary file. That parses each line once more than a direct reader would. In return there is one way to restore, and `export` and `revert` read either source.
+An archive's backups are not read back and compiled as `backup` does. They have a hash for each shard and zstd's checksum for each frame, and a restore sets aside what it cannot take.
+
+`audit` sorts twice, by object and then by time, since a new owner's clock may be behind. The crate `extsort` would have added over a hundred lines to the lock file, and bounds its runs by count and not by bytes. The sorter is 60 lines.
+
+## Checks
+
+In three of four seeds with backups, each cut is read both whole and as an increment, and the chain must equal the whole. The same seeds copy the history in two parts, with lost answers, and the rows must add up to each object's items.
