@@ -26,6 +26,7 @@ One page for each design decision: the problem, the options with their numbers, 
 - [Early answers](early-answers.md) and [fewer legs](fewer-legs.md)
 - [Backups](backup.md), and [at the world's size](logged-cut.md)
 - [The archive](archive.md): how a shard knows what has changed, and how parts keep in step
+- [Mending, reverting and erasing](mending.md)
 
 ## Handlers
 

@@ -167,7 +167,7 @@ paths:
         default: { $ref: "#/components/responses/Error" }
     patch:
       operationId: writeObject
-      summary: Change fields. Operators can also mint and burn items.
+      summary: Change fields, keys of stores and the state_version, all together. Operators can also mint and burn items.
       parameters: [$ref: "#/components/parameters/key"]
       requestBody:
         content:
@@ -182,10 +182,26 @@ paths:
                 stay: { $ref: "#/components/schemas/StayNumber" }
                 mint: { $ref: "#/components/schemas/Items" }
                 burn: { $ref: "#/components/schemas/Items" }
+                stores:
+                  type: object
+                  description: By store, and then by key. A null removes its key. A write may change 1,000 keys.
+                  additionalProperties: { type: object }
+                state_version: { type: integer, minimum: 1, description: It may go down. A lower one than the script's runs `_upgrade` again. }
+                mint_unique:
+                  type: object
+                  description: A new unique item of any maker's kind, for operators only.
+                  additionalProperties: false
+                  required: [name]
+                  properties: { name: { type: string }, properties: { type: object } }
       responses:
         "200":
           description: Saved.
-          content: { application/json: { schema: { type: object, required: [version], properties: { version: { type: integer } } } } }
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [version]
+                properties: { version: { type: integer }, item: { type: string, description: The one that `mint_unique` has made. } }
         default: { $ref: "#/components/responses/Error" }
     delete:
       operationId: deleteObject

@@ -2,6 +2,7 @@
 
 use crate::{Order, Parsed, Parts, page_size, require};
 use lanternfall_client::Peek;
+use lanternfall_model::mending::{Mend, UniqueMint, entries_in};
 use lanternfall_model::protocol::{Create, ObjectView, Op, RecentTransfers, Reply, Supply, Transfer, Write};
 use lanternfall_model::{Cause, Code, Error, Items, Name, Offer, Packed, Principal, check_id, limits, whole};
 use lanternfall_model::{NodeId, Role, ShardMap};
@@ -92,20 +93,31 @@ struct Patch {
     if_version: Option<u64>,
     mint: Option<Items>,
     burn: Option<Items>,
+    stores: Packed,
+    #[serde(deserialize_with = "whole::optional")]
+    state_version: Option<u64>,
+    mint_unique: Option<UniqueMint>,
     #[serde(deserialize_with = "whole::optional")]
     stay: Option<u64>,
 }
 
 pub(crate) fn write(parts: Parts) -> Parsed {
-    let (id, Patch { set, add, if_version, mint, burn, stay }) = (parts.id()?, parts.json()?);
+    let (id, Patch { set, add, if_version, mint, burn, stores, state_version, mint_unique, stay }) =
+        (parts.id()?, parts.json()?);
     let write = Write { set, add, if_version };
-    let op = match (mint, burn) {
-        (None, None) => Op::Write(write),
-        (mint, burn) => {
-            Op::Supply(Box::new(Supply { write, mint: mint.unwrap_or_default(), burn: burn.unwrap_or_default() }))
-        }
+    let names_items = mint.is_some() || burn.is_some();
+    let supply = Supply { write, mint: mint.unwrap_or_default(), burn: burn.unwrap_or_default() };
+    let too_large = |_| Code::Invalid.because(format!("state_version may be {} at most", u32::MAX));
+    let (entries, state_version) =
+        (entries_in(&stores)?, state_version.map(u32::try_from).transpose().map_err(too_large)?);
+    let mend = Mend { supply, entries, state_version, mint_unique, removes_script: false };
+    // A `mint` that is empty or malformed is still checked as one.
+    let op = if names_items && mend.is_only_supply() { Op::Supply(Box::new(mend.supply)) } else { mend.into_op() };
+    let show = |reply| match reply {
+        Reply::Result { result: item, version } => Some(json!({ "version": version, "item": item })),
+        reply => show_version(reply),
     };
-    Ok(Order::change(id, op, show_version).in_stay(stay))
+    Ok(Order::change(id, op, show).in_stay(stay))
 }
 
 #[derive(Deserialize)]

@@ -131,6 +131,9 @@ fn parse_path(path: &str) -> Result<Uri, Error> {
 }
 
 fn plain(Order { object, op, stay, repetition, show }: Order, routed: Routed) -> Started {
+    if let Err(error) = op.check_format(routed.client.map().format) {
+        return Started::Answer(Box::pin(async { Err(error) }));
+    }
     let call = routed.call(&object, op).stay(stay);
     let key = routed.key.filter(|_| repetition == Repetition::Keyed);
     let reply = routed.client.request(key.into_iter().fold(call, Call::key));

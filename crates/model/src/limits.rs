@@ -77,6 +77,8 @@ pub const HALF_DONE_BYTES: usize = 4 << 20;
 pub const FAILED_PAGE: usize = 1_000;
 pub const FAILED_PAGE_BYTES: usize = 1 << 20;
 pub const STORES_PER_OBJECT: usize = 64;
+/// Of stores, in a client's write.
+pub const KEYS_PER_WRITE: usize = 1_000;
 /// How many entries a page of a store has unless asked, and the most that they may take.
 pub const STORE_PAGE: usize = 100;
 pub const STORE_PAGE_BYTES: usize = 1 << 20;

@@ -5,7 +5,8 @@ use crate::context::Context;
 use crate::luau::{Flow, Kind, Slot};
 use crate::{Call, context};
 use lanternfall_model::items::{creator_of, name_for};
-use lanternfall_model::limits::{COUNT_END, PROPERTIES_BYTES};
+use lanternfall_model::limits::COUNT_END;
+pub use lanternfall_model::mending::check_properties;
 use lanternfall_model::{Code, Error, Items, Packed};
 
 fn count(arguments: Arguments, slot: Option<Slot>) -> Result<u64, Error> {
@@ -19,16 +20,6 @@ fn properties(arguments: Arguments, context: &mut Context, slot: Slot) -> Result
     let properties = arguments.map(context, slot, "properties")?;
     check_properties(&properties).map_err(|error| arguments.own(error))?;
     Ok(properties)
-}
-
-pub fn check_properties(properties: &Packed) -> Result<(), Error> {
-    if properties.bytes().len() > PROPERTIES_BYTES {
-        return Err(Code::Limit.because(format!("properties may have {PROPERTIES_BYTES} bytes")));
-    }
-    if properties.has_private_field() {
-        return Err(Code::Invalid.because("anyone can read properties, so no name in them may start with `_`"));
-    }
-    Ok(())
 }
 
 pub fn mint(arguments: Arguments, context: &mut Context) -> Result<Flow, Error> {

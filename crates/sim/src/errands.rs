@@ -9,6 +9,7 @@ use crate::workload::{self, COINS, Plan};
 use fastrand::Rng;
 use lanternfall_client::{Call, Peek};
 use lanternfall_model::limits::{self, Capacities};
+use lanternfall_model::mending::Mend;
 use lanternfall_model::protocol::{Key, Op, Reply, Supply, Transfer, Write};
 use lanternfall_model::{Items, Name, OPERATOR, Offer, Packed, SECOND, format_name, script_object_id};
 use serde_json::{Value as Json, json};
@@ -49,6 +50,12 @@ pub fn run(cluster: &mut Cluster, client: ClientIndex, rng: &mut Rng) -> Verdict
     // The buyer began with 10 coins, and the script took 3 and gave 1.
     for op in [
         supply(coins(2), Items::NONE),
+        Mend {
+            entries: vec![("notes".into(), "errand".into(), Packed::number(1.0))],
+            state_version: Some(2),
+            ..Mend::default()
+        }
+        .into_op(),
         Op::Transfer(Box::new(Transfer { to: stall.clone(), give: coins(4), take: Items::NONE })),
         Op::Transfer(Box::new(Transfer { to: stall.clone(), give: Items::NONE, take: coins(1) })),
         Op::Transfers { limit: 10, supply: true },

@@ -5,9 +5,9 @@
 
 use super::program::Program;
 use super::source::Source;
-use crate::everyday::objects::write_op;
 use lanternfall_client::session::{Event, RegionUpdate};
 use lanternfall_model::deliveries::FailedOp;
+use lanternfall_model::mending::Mend;
 use lanternfall_model::messages::{FeedEntry, feed_id};
 use lanternfall_model::presence::Placing;
 use lanternfall_model::protocol::{Create, Op, Reply, Supply, Transfer, Write};
@@ -198,7 +198,8 @@ impl SimWorld {
             Step::Get { id } => return Ok(json!(self.cluster.get(&id)?)),
             Step::Store { id, name } => return self.whole_store(&id, &name),
             Step::Write { id, change: Change { set, add, if_version, mint, burn } } => {
-                let op = write_op(Supply { write: Write { set, add, if_version }, mint, burn });
+                let supply = Supply { write: Write { set, add, if_version }, mint, burn };
+                let op = Mend { supply, ..Mend::default() }.into_op();
                 if let Reply::Version(version) = self.cluster.call(&id, op)? {
                     return Ok(version.into());
                 }

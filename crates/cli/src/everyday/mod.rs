@@ -21,6 +21,7 @@ mod handlers;
 pub mod http;
 pub mod load;
 mod logs;
+mod mending;
 mod node_lists;
 mod node_name;
 pub mod objects;
@@ -65,7 +66,7 @@ pub enum Command {
     Get(With<objects::Get>),
     /// Print objects' changes and emits as they happen
     Watch(With<objects::Watch>),
-    /// Change an object's fields, or mint and burn its items
+    /// Change an object's fields and stores, or mint and burn its items
     Write(With<objects::Write>),
     /// Move items between two objects, all or nothing
     Transfer(With<objects::Transfer>),
@@ -113,6 +114,12 @@ pub enum Command {
     Archive(With<archive::Args>),
     /// Print the trades, mints and burns of an item or an object, from an archive
     Audit(With<archive::audit::Args>),
+    /// Print how objects differ from a backup, or set their states and stores back to it
+    Revert(With<mending::revert::Args>),
+    /// Print a backup's objects and stores as JSON Lines
+    Export(With<mending::export::Args>),
+    /// Remove all that a player's avatar holds, and list what else mentions the name
+    Erase(With<mending::erase::Args>),
 }
 
 #[derive(clap::Args)]
@@ -229,10 +236,10 @@ pub fn runtime() -> tokio::runtime::Runtime {
 }
 
 pub fn run(command: Command) -> ExitCode {
-    use Command::{Audit, Get, List, Logs, Status, Top, Trace, Transfers, Watch};
+    use Command::{Audit, Export, Get, List, Logs, Status, Top, Trace, Transfers, Watch};
     if matches!(
         command,
-        Audit(_) | Get(_) | List(_) | Logs(_) | Status(_) | Top(_) | Trace(_) | Transfers(_) | Watch(_)
+        Audit(_) | Export(_) | Get(_) | List(_) | Logs(_) | Status(_) | Top(_) | Trace(_) | Transfers(_) | Watch(_)
     ) {
         terminal::note_only_reads();
     }
@@ -263,6 +270,9 @@ pub fn run(command: Command) -> ExitCode {
         Command::Restore(with) => with.run(backup::restore::run),
         Command::Archive(with) => with.run(archive::run),
         Command::Audit(with) => with.run(archive::audit::run),
+        Command::Revert(with) => with.run(mending::revert::run),
+        Command::Export(with) => with.run(mending::export::run),
+        Command::Erase(with) => with.run(mending::erase::run),
         Command::Token(with) => with.change(|it| &it.once, tokens::run),
         Command::Creator(with) => with.run(creators::run),
         Command::Upgrade(with) => with.run(upgrade::run),

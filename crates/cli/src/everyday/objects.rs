@@ -5,6 +5,7 @@ use super::doubt::Once;
 use crate::terminal::{self, say, say_json, say_table};
 use console::style;
 use lanternfall_client::{Client, Peek, RegionUpdate, Update};
+use lanternfall_model::mending::{Mend, UniqueMint, entries_in};
 use lanternfall_model::protocol::{self, Create, ObjectView, Op, Reply, Supply};
 use lanternfall_model::{Items, Name, Offer, Packed, check_id, limits, whole};
 use serde_json::{Value as Json, json};
@@ -64,7 +65,13 @@ impl Target {
         check_id(&self.id)?;
         let call = common.call(&self.id, op).stay(stay);
         let (id, verb) = (self.id, if matches!(call.op, Op::Delete) { "was deleted" } else { "is" });
-        match self.once.request(&common.client().await?, call).await? {
+        let (client, is_write) = (common.client().await?, call.op.is_write());
+        call.op.check_format(client.map().format)?;
+        match self.once.request(&client, call).await? {
+            Reply::Result { result: item, version } if is_write => {
+                let text = format!("{id} is at version {version}, and has {}", terminal::json(&item));
+                common.answer(json!({ "id": id, "version": version, "item": item }), text);
+            }
             Reply::Result { result, version } => {
                 common.answer(json!({ "result": result, "version": version }), terminal::json(&result));
             }
@@ -165,8 +172,10 @@ pub async fn withdraw(args: Withdraw, common: &Common) -> anyhow::Result<()> {
 #[command(after_help = r#"Examples:
   lanternfall write market:stall --set '{"price": 12}'
   lanternfall write ada --add '{"score": 5}' --if-version 7
-  lanternfall write ada --mint coins=100"#)]
-#[command(group = clap::ArgGroup::new("change").args(["set", "add", "mint", "burn"]).multiple(true).required(true))]
+  lanternfall write ada --mint coins=100
+  lanternfall write city:bank --stores '{"accounts": {"ada": 40, "bo": null}}'
+  lanternfall write ada --mint-unique wren/sword --properties '{"edge": 7}'"#)]
+#[command(group = clap::ArgGroup::new("change").args(["set", "add", "mint", "burn", "stores", "state_version", "mint_unique"]).multiple(true).required(true))]
 pub struct Write {
     #[command(flatten)]
     pub(super) target: Target,
@@ -188,18 +197,31 @@ pub struct Write {
     /// Items to destroy (only creators' goods, unless you are an operator); may be repeated
     #[arg(long, value_name = "ITEM=N", value_parser = parse_count)]
     burn: Vec<Count>,
-}
-
-/// A supply is for operators, so a write that needs none is sent as a plain one.
-pub fn write_op(supply: Supply) -> Op {
-    let is_plain = !supply.mint.0.has_fields() && !supply.burn.0.has_fields();
-    if is_plain { Op::Write(supply.write) } else { Op::Supply(Box::new(supply)) }
+    /// Keys to set, by store and then by key; null removes one
+    #[arg(long, value_name = "JSON", value_parser = parse_json)]
+    stores: Option<Packed>,
+    /// The version that the state is to count as; a lower one than the script's runs `_upgrade` again
+    #[arg(long, value_name = "N")]
+    state_version: Option<u32>,
+    /// Make a unique item of this kind, with a new serial (operators only)
+    #[arg(long, value_name = "NAME")]
+    mint_unique: Option<Name>,
+    /// That item's properties
+    #[arg(long, value_name = "JSON", value_parser = parse_json, requires = "mint_unique")]
+    properties: Option<Packed>,
 }
 
 pub async fn write(args: Write, common: &Common) -> anyhow::Result<()> {
-    let Write { target, set, add, if_version, stay, mint, burn } = args;
+    let Write { target, set, add, if_version, stay, mint, burn, stores, state_version, mint_unique, properties } = args;
     let write = protocol::Write { set: set.unwrap_or_default(), add: add.unwrap_or_default(), if_version };
-    target.change_in_stay(write_op(Supply { write, mint: items(&mint), burn: items(&burn) }), stay, common).await
+    let mend = Mend {
+        supply: Supply { write, mint: items(&mint), burn: items(&burn) },
+        entries: entries_in(&stores.unwrap_or_default())?,
+        state_version,
+        mint_unique: mint_unique.map(|name| UniqueMint { name, properties: properties.unwrap_or_default() }),
+        removes_script: false,
+    };
+    target.change_in_stay(mend.into_op(), stay, common).await
 }
 
 #[derive(clap::Args)]

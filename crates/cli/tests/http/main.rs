@@ -29,6 +29,7 @@ mod input;
 mod inventories;
 mod keys;
 mod library;
+mod mending;
 mod messages;
 mod metrics;
 mod objects;

@@ -47,6 +47,8 @@ pub enum Ask {
     Restore { slots: Slots, history_since_ms: Option<u64>, closes: bool },
     /// For the shard of `backup::CLAIMED`. Answered with `Answer::Attendance`.
     Attend(Attendance),
+    /// That of the request's object, in `Reply::Count`.
+    StateVersion,
 }
 
 impl Ask {

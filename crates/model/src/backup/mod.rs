@@ -25,6 +25,7 @@ mod checks;
 mod cutter;
 pub mod file;
 mod plan;
+pub mod records;
 mod restoring;
 
 pub use checks::{NUMBER_END, require};

@@ -87,6 +87,13 @@ fn is_discard(Supply { mint, burn, .. }: &Supply) -> bool {
     mint.is_empty() && !burn.is_empty() && burn.iter().all(|(item, _)| is_goods(item))
 }
 
+fn check_supply(supply: &Supply, is_allowed: bool) -> Result<(), Error> {
+    allow(is_allowed || is_discard(supply), "only an operator can mint, or burn anything but creators' goods")?;
+    supply.mint.check_mint("mint")?;
+    supply.burn.check_inventory("burn")?;
+    check_write(&supply.write)
+}
+
 #[inline]
 fn check_speaker(holder: &Principal, avatar: Option<&str>) -> Result<(), Error> {
     allow(matches!(holder.role, Role::Operator | Role::Game), "only a game server speaks for an avatar")?;
@@ -175,12 +182,11 @@ pub fn check_request(caller: &Caller, id: &str, op: &Op) -> Result<(), Error> {
             allow(is_operator, "only an operator can back up or restore")?;
             request.check()
         }
-        Op::Supply(supply) => {
-            let rule = "only an operator can mint, or burn anything but creators' goods";
-            allow(is_operator || is_discard(supply), rule)?;
-            supply.mint.check_mint("mint")?;
-            supply.burn.check_inventory("burn")?;
-            check_write(&supply.write)
+        Op::Supply(supply) => check_supply(supply, is_operator),
+        Op::Mend(mend) => {
+            allow(holder.role != Role::Game, "a game server cannot write stores or a state_version")?;
+            allow(is_operator || mend.mint_unique.is_none(), "only an operator can mint a unique item by a write")?;
+            check_supply(&mend.supply, is_operator || !mend.supply.has_items()).and_then(|()| mend.check())
         }
         Op::Create(create) => {
             allow(holder.role != Role::Game, "a game server cannot make objects")?;
@@ -239,8 +245,7 @@ pub fn check_request(caller: &Caller, id: &str, op: &Op) -> Result<(), Error> {
 fn write_in(op: &Op) -> Option<&Write> {
     match op {
         Op::Write(write) => Some(write),
-        Op::Supply(supply) => Some(&supply.write),
-        _ => None,
+        op => Some(&op.supply()?.write),
     }
 }
 

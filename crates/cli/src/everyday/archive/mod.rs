@@ -80,8 +80,11 @@ fn now_ms() -> u64 {
     jiff::Timestamp::now().as_millisecond().try_into().unwrap_or(0)
 }
 
-/// The nodes of 0.3.0 would not understand an archiver's requests.
-pub fn check_format(client: &Client) -> Result<(), Error> {
+/// Checks the token, and that no node can be of version 0.3.0, which would not understand the command's requests.
+pub fn check_operator(client: &Client, command: &str) -> Result<(), Error> {
+    if client.holder().role != lanternfall_model::Role::Operator {
+        return Err(Code::Denied.because(format!("only an operator can {command}")));
+    }
     match lanternfall_world::lacks_archive(client.map().format) {
         true => {
             Err(Code::Refused
@@ -100,10 +103,7 @@ pub async fn run(Args { dir, plan, once }: Args, common: &Common) -> anyhow::Res
         Ok((client, world))
     };
     let (client, world) = patiently(common.timeout(), connect).await?;
-    if client.holder().role != lanternfall_model::Role::Operator {
-        return Err(Code::Denied.because("only an operator can archive").into());
-    }
-    check_format(&client)?;
+    check_operator(&client, "archive")?;
     let folder = Folder::create(&dir, world)?;
     let _locks = folder.lock(plan.part)?;
     let mut copier = Copier::open(&client, &folder, plan.part)?;

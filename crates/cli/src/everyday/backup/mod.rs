@@ -1,6 +1,6 @@
 //! `lanternfall backup` and `lanternfall restore`. `lanternfall_model::backup` has the protocol.
 
-mod aside;
+pub mod aside;
 mod partial;
 pub mod reading;
 mod register;

@@ -5,6 +5,7 @@ use super::{aside, call, count, on_a_thread, progress, register, tokens};
 use crate::everyday::archive::chain::{Assembled, Moment};
 use crate::everyday::archive::meeting::Meeting;
 use crate::everyday::http::Http;
+use crate::everyday::mending::{erase::erase_again, erased};
 use crate::everyday::{Common, archive, load};
 use crate::terminal::{time, warn};
 use anyhow::{Context, ensure};
@@ -66,7 +67,7 @@ pub async fn run(args: Args, common: &Common) -> anyhow::Result<()> {
     }
     let (moment, part) = (Moment::choose(&args.file, args.at)?, args.part);
     let client = common.client().await?;
-    archive::check_format(&client)?;
+    archive::check_operator(&client, "restore")?;
     let mut meeting = if part.count > 1 { Some(Meeting::join(&client, moment.take(), part).await?) } else { None };
     let read = move || {
         let Assembled { file, slots } = moment.assemble(part)?;
@@ -155,7 +156,7 @@ async fn fill(
     args: &Args,
     common: &Common,
 ) -> anyhow::Result<()> {
-    let is_first = args.part.is_first();
+    let (is_first, erased) = (args.part.is_first(), erased::read(&args.file)?);
     check_cluster(&client, &restore.header, common).await?;
     meet(meeting, Stage::Read).await.context("nothing was restored")?;
     if is_first {
@@ -188,11 +189,12 @@ async fn fill(
         anyhow::Ok((notice, kept))
     };
     let (notice, kept) = stages.await.context(STOPPED)?;
+    let erasure = if is_first { erase_again(&client, &erased, TIMEOUT_MS).await } else { Ok(()) };
     let Restore { header, summary, set_aside, .. } = restore;
     if let count @ 1.. = summary.suspended_handlers_left_out {
         warn(format_args!("warning: the version that wrote this backup left out {count} large suspended handlers"));
     }
-    if kept.is_none() {
+    if kept.is_none() && erasure.is_ok() {
         let unix_ms = header.unix_ms.try_into().unwrap_or(0);
         let restored = Restored { time: time(unix_ms), unix_ms, summary: &summary };
         let share = if args.part.count > 1 { format!("part {}: ", args.part) } else { String::new() };
@@ -202,7 +204,7 @@ async fn fill(
         advice.inspect(|advice| warn(advice));
         crate::everyday::upgrade::warn_of_barred_scripts(&http);
     }
-    let Some(kept) = kept else { return Ok(()) };
+    let Some(kept) = kept else { return erasure };
     aside::name(&set_aside);
     let (count, kept) = (set_aside.len(), kept.display());
     Err(Code::Partial

@@ -6,7 +6,7 @@ use crate::owner::Owner;
 use lanternfall_model::archive::{Answer, Ask, Cursor, Mark, Rows, Slots, overlap};
 use lanternfall_model::backup::require;
 use lanternfall_model::protocol::{Outcome, Reply};
-use lanternfall_model::{Code, Error};
+use lanternfall_model::{Code, Error, Name};
 
 /// Of unread rows, and again of notes. A small shard keeps an eighth of its budget.
 const KEPT_BYTES_MAX: usize = 32 << 20;
@@ -25,7 +25,7 @@ pub struct Archiver {
 }
 
 impl Owner {
-    pub(super) fn answer_archiver(&mut self, ask: &Ask, cx: &mut Context) -> Outcome {
+    pub(super) fn answer_archiver(&mut self, id: &Name, ask: &Ask, cx: &mut Context) -> Outcome {
         if crate::previous::lacks_archive(cx.link.format) {
             return Err(Code::Refused.because("the archive needs `lanternfall upgrade finish` first"));
         }
@@ -52,6 +52,7 @@ impl Owner {
                 self.record_for_archive(ArchiveEffect::Restore { history_since_ms, closes }, cx);
                 None
             }
+            Ask::StateVersion => return Ok(Reply::Count(self.books.state_version_of(id).into())),
             Ask::Attend(attendance) => Some(Answer::Attendance {
                 parts: self.backups.parts.attend(attendance, cx.link.now)?,
                 is_restored: self.books.restored_ms > 0 && !self.books.is_restoring,

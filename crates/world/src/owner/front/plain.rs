@@ -22,6 +22,7 @@ impl Owner {
         let outcome = match &job.op {
             Op::Write(write) => self.write(id, write, cx),
             Op::Supply(supply) => self.supply(id, supply, &job.caller, cx),
+            Op::Mend(mend) => job.op.check_format(cx.link.format).and_then(|()| self.mend(id, mend, &job.caller, cx)),
             Op::Delete if id.starts_with(SCRIPT_PREFIX) => return self.delete_script(job, cx),
             Op::SetScript { script, init } => {
                 let (script, init) = (script.clone(), *init);
@@ -143,7 +144,13 @@ impl Owner {
         Ok(Reply::Version(version))
     }
 
-    fn supply(&mut self, id: &Name, Supply { write, mint, burn }: &Supply, caller: &Caller, cx: &Context) -> Outcome {
+    pub(super) fn supply(
+        &mut self,
+        id: &Name,
+        Supply { write, mint, burn }: &Supply,
+        caller: &Caller,
+        cx: &Context,
+    ) -> Outcome {
         // What is minted can be burned in the same request.
         let (debit, credit) = (burn.minus(mint), mint.minus(burn));
         if !self.can_exchange(id, &debit, &credit, true)? {

@@ -80,7 +80,7 @@ pub fn is_get(job: &Job) -> bool {
 
 /// The goods on whose verdicts a request's outcome may rest.
 fn goods_of(op: &Op) -> Goods {
-    let (Op::Supply(supply), None) = (op, op.if_version()) else { return Goods::All };
+    let (Some(supply), None) = (op.supply(), op.if_version()) else { return Goods::All };
     let mut items = supply.burn.iter().chain(supply.mint.iter()).map(|(name, _)| Goods::item(name));
     items.next().filter(|first| items.all(|other| other == *first)).unwrap_or(Goods::All)
 }

@@ -37,7 +37,7 @@ impl Actions {
 }
 
 impl Running {
-    pub(super) fn name_unique(&mut self, kind: &str, books: &Books, link: &mut Link) -> Name {
+    pub(in crate::owner) fn name_unique(&mut self, kind: &str, books: &Books, link: &mut Link) -> Name {
         let mut entropy = || wire::encode(&(books.shard, books.reign, link.unix_ms, link.random.u128(..)));
         self.serials.get_or_insert_with(|| Serials::starting_from(&entropy())).next_of(kind)
     }

@@ -37,7 +37,7 @@ impl JobFields {
     /// A script's write is not, since it follows its object's sends.
     fn is_plain(&self) -> bool {
         matches!(self.caller, Caller::Client(..))
-            && (self.op.is_read() || matches!(self.op, Op::Write(_) | Op::Supply(_) | Op::Transfer(_)))
+            && (self.op.is_read() || self.op.is_write() || matches!(self.op, Op::Transfer(_)))
     }
 
     fn places_offer_of(&self, offerer: &Name) -> bool {

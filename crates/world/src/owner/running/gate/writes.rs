@@ -36,7 +36,7 @@ fn passes_start(op: &Op) -> PassesStart {
     match op {
         Op::Delete => PassesStart::Always,
         Op::Write(write) if !write.add.has_fields() => PassesStart::IfBroken,
-        Op::Supply(supply) if !supply.write.add.has_fields() => PassesStart::IfBroken,
+        _ if op.supply().is_some_and(|supply| !supply.write.add.has_fields()) => PassesStart::IfBroken,
         _ => PassesStart::Never,
     }
 }
@@ -46,6 +46,13 @@ fn footprint_of(op: &Op) -> Option<Footprint> {
     match op {
         Op::Write(write) => Some(footprint_of_write(write)),
         Op::Supply(supply) => Some(footprint_of_write(&supply.write)),
+        Op::Mend(mend) => {
+            let mut used = footprint_of_write(&mend.supply.write);
+            for (store, key, _) in &mend.entries {
+                used.add(Part::Key(store.as_bytes(), key.as_bytes()), Mode::Changes);
+            }
+            Some(used)
+        }
         Op::Delete => Some(Footprint::of(Part::Object, Mode::Changes)),
         _ => None,
     }
@@ -75,12 +82,12 @@ impl Owner {
             let client = Asker::of_write(job).client.zip(self.gate_at(&job.object));
             client.is_some_and(|(client, (_, gate))| gate.line.last_of_client(client, u64::MAX).is_some())
         };
-        self.is_write_kept_out(job) || (matches!(job.op, Op::Write(_) | Op::Supply(_)) && follows_client())
+        self.is_write_kept_out(job) || (job.op.is_write() && follows_client())
     }
 
     #[inline]
     pub(in crate::owner) fn is_write_kept_out(&self, job: &Job) -> bool {
-        matches!(job.op, Op::Write(_) | Op::Supply(_) | Op::Delete)
+        (job.op.is_write() || matches!(job.op, Op::Delete))
             && self.keeper_of(&job.object, &job.op, job.callers()).is_some()
             && !(matches!(job.op, Op::Delete) && self.has_runaway(&job.object))
     }

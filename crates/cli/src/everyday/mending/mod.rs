@@ -1,0 +1,10 @@
+//! The commands that search a backup: `export` prints it, `revert` sets objects back to it, and `erase` removes a player.
+//!
+//! They put no scan on a node. `saved` reads the backup, and `live` the objects as they are now.
+
+pub mod erase;
+pub mod erased;
+pub mod export;
+mod live;
+pub mod revert;
+mod saved;
