@@ -3,6 +3,7 @@
 //! An object's revision rises with its state, items, holds, stay and stores, so the usual event needs no note. A note is for what
 //! is gone, for one key of a store, for an idempotency key, and for the parts of an object that leave its revision alone.
 
+use crate::directory::TOKENS_ID;
 use crate::ledger::{Effect, Kind, Ledger};
 use crate::table::{Key, Table};
 use lanternfall_model::stores::OFFERS;
@@ -116,7 +117,8 @@ impl Ledger {
                     self.add_note(Note::Object(id.clone()));
                 }
             }
-            Effect::Stored { store, .. } if *store == OFFERS => {}
+            // A backup has no standing offers, and each has all the tokens in its header.
+            Effect::Stored { id, store, .. } if *store == OFFERS || *id == TOKENS_ID => {}
             Effect::Stored { id, store, key, .. } => {
                 self.add_note(Note::Stored { id: id.clone(), store: store.clone(), key: key.clone() })
             }
