@@ -51,3 +51,10 @@ An archive's backups are not read back and compiled as `backup` does. They have 
 ## Checks
 
 In three of four seeds with backups, each cut is read both whole and as an increment, and the chain must equal the whole. The same seeds copy the history in two parts, with lost answers, and the rows must add up to each object's items.
+Seeds 1 to 200 read 470 shards' increments, of which 19 crossed a split and 45 a change of owner.
+
+| Planted mistake | Found by |
+|---|---|
+| A page of history repeats the row at its cursor | 3 of 80 seeds |
+| A change of timers gets no note | None of 80 seeds, whose scripts change their state with their timers. The seeded test in `backup/since.rs` changes timers alone, and was not run with this mistake. |
+| An object with an unchanged hold is left out | None of 80 seeds. It takes a hold that lasts through two cuts, with its verdict between them. |

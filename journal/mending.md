@@ -28,3 +28,5 @@ A name that neither the world nor the backup has is refused, since a slip of the
 A restored world serves for a moment before its players are erased again. Erasure uses ordinary requests, and a closed cluster takes none.
 
 `--mentions` counts a dot as part of a name only if a letter or a digit lies past it. Names may have dots, and so may the end of a sentence in a letter.
+
+With the keys left out of the write's footprint, as a planted mistake, the story of the waiting handler fails.

@@ -15,9 +15,15 @@ fn sim(args: &[&str]) -> String {
 #[test]
 fn a_fixed_set_of_seeds_keeps_every_promise() {
     let text = sim(&["--seed", "1", "--seeds", "200"]);
-    for rare_case in
-        ["frames lost", "late", "gaps in the grid", "bystanders", "rows archived", "across a change of owner"]
-    {
+    for rare_case in [
+        "frames lost",
+        "late",
+        "gaps in the grid",
+        "bystanders",
+        "rows archived",
+        "across a split",
+        "across a change of owner",
+    ] {
         assert!(text.contains(rare_case) && !text.contains(&format!(" 0 {rare_case}")), "{text}");
     }
     let paths = text.lines().find_map(|line| line.strip_prefix("Fast paths taken: ")).unwrap();

@@ -87,7 +87,8 @@ async fn churn(cluster: &Cluster, region: &str, thousands: usize) {
     const CHURNERS: usize = 20;
     let name = |side: &str, number: usize| format!("{region}:{side}-with-a-long-name-{}", number % CHURNERS);
     cluster.ok(1, "PUT", "/v1/scripts/churn", CHURN);
-    for number in 0..CHURNERS {
+    let is_new = cluster.request(1, "GET", &format!("/v1/objects/{}", name("to", 0)), &[], "").0 == 404;
+    for number in (0..CHURNERS).filter(|_| is_new) {
         cluster.ok(1, "PUT", &format!("/v1/objects/{}", name("from", number)), json!({ "script": "churn" }));
         cluster.ok(1, "PUT", &format!("/v1/objects/{}", name("to", number)), "{}");
     }
@@ -241,11 +242,7 @@ async fn a_stopped_archiver_costs_a_gap_that_audit_names_and_delays_no_trade() {
     archive_once(&cluster, dir.path(), &[]);
     assert_eq!(audit(dir.path(), &["--item", "pebble"]).len(), 35 * 1_001);
 
-    let client = connect(&cluster.file).await;
-    for round in 0..80 {
-        let name = |side| format!("town:{side}-with-a-long-name-{}", round % 20);
-        client.event(&name("from"), "go", Event::default().args(&json!(name("to")))).await.unwrap();
-    }
+    churn(&cluster, "town", 80).await;
     archive_once(&cluster, dir.path(), &[]);
     let output = try_audit(dir.path(), &["--item", "pebble"]);
     assert_eq!(output.status.code(), Some(1));

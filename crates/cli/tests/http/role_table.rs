@@ -47,6 +47,8 @@ ogrcd    | | | r:none | "Absence"
 oc       | PATCH /v1/objects/r:door | {"set": {"x": 1}} | r:door | {"Write": {"set": {"x": 1}}}
 ogr      | PATCH /v1/objects/ann | {"set": {"x": 1}, "stay": STAY} | ann | {"Write": {"set": {"x": 1}}}
 o        | PATCH /v1/objects/ann | {"mint": {"coins": 1}, "stay": STAY} | ann | {"Supply": {"write": {}, "mint": {"coins": 1}, "burn": {}}}
+oc       | PATCH /v1/objects/r:door | {"stores": {"s": {"k": 1}}} | r:door | {"Mend": {"supply": {"write": {}, "mint": {}, "burn": {}}, "entries": [["s", "k", 1]], "removes_script": false}}
+o        | PATCH /v1/objects/ann | {"mint_unique": {"name": "cleo/hat"}, "stay": STAY} | ann | {"Mend": {"supply": {"write": {}, "mint": {}, "burn": {}}, "entries": [], "mint_unique": {"name": "cleo/hat"}, "removes_script": false}}
 oc       | DELETE /v1/objects/r:door | | r:door | "Delete"
 ogrc     | POST /v1/objects/r:door/events/say | {} | r:door | {"Event": {"name": "say", "args": null}}
 ogr      | POST /v1/objects/r:door/events/say | {"avatar": "ann"} | r:door | {"Event": {"name": "say", "args": null, "avatar": "ann"}}
