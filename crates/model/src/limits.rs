@@ -197,7 +197,7 @@ impl Capacities {
             made_keys_per_holder: usual.made_keys_per_holder.min(shard_bytes / 64),
             key_outcome_bytes: usual.key_outcome_bytes.min(shard_bytes),
             queue_length: usual.queue_length.min(shard_bytes / 512),
-            loaded_code_bytes: usual.loaded_code_bytes.min(shard_bytes),
+            loaded_code_bytes: usual.loaded_code_bytes.min(shard_bytes / 2),
             ..usual
         }
     }
@@ -248,7 +248,7 @@ impl Default for Capacities {
             key_outcome_bytes: 128 << 20,
             unheard_requests: 200_000,
             unheard_bytes: 64 << 20,
-            loaded_code_bytes: 256 << 20,
+            loaded_code_bytes: 128 << 20,
             idle_code_life: 1_800 * crate::SECOND,
         }
     }

@@ -1,11 +1,11 @@
-//! The two forms that a script has while it is not running: *sealed*, for disks and links, and its *outline*, for a shard
-//! that only needs to know its handlers.
+//! The smaller forms of a script: *sealed*, for disks and links; its *outline*, for a shard that only needs to know its handlers;
+//! and *folded*, which is both in one, and which an engine can run.
 
 use crate::Script;
 use bytes::Bytes;
 use lanternfall_model::wire;
 use serde::{Deserialize, Serialize};
-use std::cell::RefCell;
+use std::{borrow::Cow, cell::RefCell};
 use zstd::bulk::{Compressor, Decompressor};
 
 /// A collision-resistant hash of a whole encoded script. `Script::hash` leaves out the bytecode, in which releases differ.
@@ -20,6 +20,8 @@ const COMPRESSION_LEVEL: i32 = 1;
 const OPENED_BYTES_MAX: usize = 4 << 20;
 /// An outline has this byte and its key in place of a source. No UTF-8 has it.
 const OUTLINE: u8 = 0xFF;
+/// A folded script has this one there, and its sealed form.
+const FOLDED: u8 = 0xFE;
 
 thread_local! {
     static COMPRESSOR: RefCell<Compressor<'static>> = Compressor::new(COMPRESSION_LEVEL).expect("the level exists").into();
@@ -78,9 +80,32 @@ impl Sealed {
     }
 }
 
+fn sealed_in(source: &[u8]) -> Option<&[u8]> {
+    source.strip_prefix(&[FOLDED])
+}
+
+/// The script that has this in place of its source, if it is folded.
+pub fn unfold(source: &[u8]) -> Option<Script> {
+    sealed_in(source).map(|sealed| Sealed::open(sealed).expect("it was opened before it was folded"))
+}
+
 impl Script {
     pub fn seal(&self) -> Sealed {
-        Sealed::of(&wire::encode(self))
+        sealed_in(&self.source).map_or_else(|| Sealed::of(&wire::encode(self)), Sealed::of)
+    }
+
+    /// `sealed` is this script's. An engine opens that only to load the code or to analyse it, so most events do not.
+    pub fn folded(&self, sealed: &Sealed) -> Script {
+        Script { source: [&[FOLDED], sealed.bytes()].concat().into(), ..self.outline(0) }
+    }
+
+    pub fn is_folded(&self) -> bool {
+        sealed_in(&self.source).is_some()
+    }
+
+    /// With its source and bytecode.
+    pub fn unfolded(&self) -> Cow<'_, Script> {
+        unfold(&self.source).map_or(Cow::Borrowed(self), Cow::Owned)
     }
 
     /// All but the source and the bytecode, which `key` finds. An engine cannot load it.
@@ -116,6 +141,14 @@ mod tests {
         }
         assert_ne!(script().unversioned().seal().key(), sealed.key());
         assert!(Sealed::open(&sealed.bytes()[..sealed.bytes().len() - 1]).is_none());
+    }
+
+    #[test]
+    fn a_folded_script_unfolds_and_seals_as_the_whole_one() {
+        let folded = script().folded(&script().seal());
+        assert_eq!((folded.is_folded(), folded.outlined(), folded.state_version()), (true, None, 3));
+        assert_eq!(wire::encode(&*folded.unfolded()), wire::encode(&script()));
+        assert_eq!(folded.seal().bytes(), script().seal().bytes());
     }
 
     #[test]

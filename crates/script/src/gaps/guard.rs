@@ -122,6 +122,7 @@ impl Guarded {
 
 /// What has been found for one loaded script. Most scripts never need any of it.
 pub struct Guards {
+    /// As the script has it, which may be folded.
     source: Bytes,
     may_have_gaps: Option<bool>,
     by_handler: Map<(Name, Waits), Guarded>,
@@ -137,8 +138,9 @@ impl Guards {
 
     fn barred(&mut self) -> &Barred {
         self.barred.get_or_insert_with(|| {
-            let (barred, steps) = str::from_utf8(&self.source).map(Barred::find).unwrap_or_default();
-            self.unreported_cost += (STEP_COST * steps + BYTE_COST * self.source.len()) as u64;
+            let source = text_of(&self.source);
+            let (barred, steps) = str::from_utf8(&source).map(Barred::find).unwrap_or_default();
+            self.unreported_cost += (STEP_COST * steps + BYTE_COST * source.len()) as u64;
             Box::new(barred)
         })
     }
@@ -149,8 +151,10 @@ impl Guards {
     }
 
     fn may_have_gaps(&mut self) -> bool {
-        let has = |word: &str| memchr::memmem::find(&self.source, word.as_bytes()).is_some();
-        *self.may_have_gaps.get_or_insert_with(|| has("sleep") || has("world.lock"))
+        *self.may_have_gaps.get_or_insert_with(|| {
+            let source = text_of(&self.source);
+            ["sleep", "world.lock"].iter().any(|word| memchr::memmem::find(&source, word.as_bytes()).is_some())
+        })
     }
 
     /// Whether a handler that starts again need not sleep again. That spares a crowd from queueing,
@@ -161,14 +165,19 @@ impl Guards {
 
     fn of(&mut self, handler: &str, waits: Waits) -> &Guarded {
         self.by_handler.entry((Name::new(handler), waits)).or_insert_with(|| {
-            let (guarded, steps) = find_guarded(&self.source, handler, waits);
-            self.unreported_cost += (STEP_COST * steps + BYTE_COST * self.source.len()) as u64;
+            let source = text_of(&self.source);
+            let (guarded, steps) = find_guarded(&source, handler, waits);
+            self.unreported_cost += (STEP_COST * steps + BYTE_COST * source.len()) as u64;
             guarded
         })
     }
 }
 
 /// Also returns the steps of the walk.
+fn text_of(source: &Bytes) -> Bytes {
+    crate::sealed::unfold(source).map_or_else(|| source.clone(), |script| script.source)
+}
+
 fn find_guarded(source: &[u8], handler: &str, waits: Waits) -> (Guarded, usize) {
     let Some(files) = str::from_utf8(source).ok().and_then(super::parse) else { return Default::default() };
     let mut walk = Walk::load(&files);

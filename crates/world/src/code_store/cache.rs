@@ -1,16 +1,25 @@
-//! The scripts that a node has in memory.
+//! The scripts that a node has in memory. All but the smallest are folded, since the engine keeps what it has loaded.
 //!
 //! Shards refer to them weakly, so an event costs no search here and leaves no mark. To learn whether a script is still in use,
 //! `trim` breaks those references. One that has been made again by its next visit gives the script a second chance.
 
 use crate::ledger::code_bytes;
 use lanternfall_model::{MS, Map, Micros};
-use lanternfall_script::{CodeKey, Script};
+use lanternfall_script::{CodeKey, Script, Sealed};
 use std::{collections::VecDeque, sync::Arc};
 
 /// However full the cache is, the work that has waited for a script has this long to begin.
 const LEAST_STAY: Micros = 100 * MS;
 const VISITS_PER_STEP: usize = 1_000;
+
+/// Folding a smaller script would save next to nothing.
+const FOLDED_BYTES_MIN: usize = 512;
+
+/// The form in which the cache keeps a script. `None` if it is damaged.
+pub fn open(sealed: &Sealed) -> Option<Script> {
+    let script = Sealed::open(sealed.bytes())?;
+    Some(if code_bytes(&script) < FOLDED_BYTES_MIN { script } else { script.folded(sealed) })
+}
 
 #[derive(Default)]
 pub struct Cache {

@@ -98,7 +98,7 @@ impl CodeStore {
 
     /// Begins to bring code into memory, and says whether this node has it. The key then comes to be among `arrived`.
     pub fn load(&mut self, key: CodeKey, now: Micros) -> bool {
-        if let Some(script) = self.packs.unwritten(key).and_then(|sealed| Sealed::open(sealed.bytes())) {
+        if let Some(script) = self.packs.unwritten(key).and_then(cache::open) {
             self.arrive(key, script, now);
             return true;
         }
@@ -187,7 +187,7 @@ impl CodeStore {
         self.fetching.note_answer(from, &parcel);
         for sealed in parcel.found {
             let key = sealed.key();
-            if let Some(script) = self.awaited.remove(&key).then(|| Sealed::open(sealed.bytes())).flatten() {
+            if let Some(script) = self.awaited.remove(&key).then(|| cache::open(&sealed)).flatten() {
                 self.arrive(key, script, now);
             }
             self.put(key, || sealed, now);

@@ -154,7 +154,7 @@ impl Packs {
         let place_of = |key| self.index.get(&key).map_or(nowhere(key), |entry| Record { key, place: entry.place });
         let wanted = Vec::from_iter(keys.into_iter().map(place_of));
         begin(Lane::CodeReads, link, |disk| {
-            let mut open = |record| Sealed::open(records::read(disk, record)?.bytes());
+            let mut open = |record| super::cache::open(&records::read(disk, record)?);
             Report::Opened(wanted.into_iter().map(|record| (record, open(record))).collect())
         });
     }

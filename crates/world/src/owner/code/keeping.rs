@@ -26,7 +26,7 @@ const SEALED_BYTES_PER_STEP: usize = 256 << 10;
 const REST_PER_ROW: Micros = 200;
 
 pub fn is_worth_storing(script: &Script) -> bool {
-    script.outlined().is_none() && code_bytes(script) > SMALL_CODE_BYTES && !is_deleted(script)
+    script.is_folded() || (script.outlined().is_none() && code_bytes(script) > SMALL_CODE_BYTES && !is_deleted(script))
 }
 
 /// Who waits for a quorum to keep some code.
@@ -109,7 +109,8 @@ impl Owner {
         let old = self.books.scripts.get(&script.hash);
         self.code.keeping.may_have_unused |= old.is_none();
         if old.is_none_or(|old| old.outlined().is_some()) {
-            self.change_script_row(script.hash, Some(script.clone()), cx);
+            let whole = if script.is_folded() { Arc::new(script.unfolded().into_owned()) } else { script.clone() };
+            self.change_script_row(script.hash, Some(whole), cx);
         }
         self.code.keeping.outline_of(script, cx);
     }
