@@ -193,3 +193,69 @@ impl Amendment {
         table(written.chain(wards).chain(removed.map(|field| (field, Packed::NIL))).collect())
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::directory::Register;
+    use lanternfall_model::directory::Revocations;
+    use lanternfall_model::tokens::{TokenHolder, TokenId, TokenRequest, TokenRole};
+
+    fn empty() -> TokenRows {
+        TokenRows::read(&Ledger::default()).0
+    }
+
+    fn make(asker: Option<TokenId>) -> TokenRequest {
+        TokenRequest::Make { holder: TokenHolder::new(TokenRole::Operator, "ann".into()), asker, signer: 7 }
+    }
+
+    fn answer(
+        rows: &TokenRows,
+        revoked: &Revocations,
+        request: &TokenRequest,
+        random: &mut fastrand::Rng,
+    ) -> Amendment {
+        Register { rows, most_bytes: usize::MAX, revoked, unix_ms: 0 }.answer(request, random).unwrap()
+    }
+
+    #[test]
+    fn rows_that_follow_each_request_equal_those_that_are_made_from_the_last_formats_fields() {
+        let random = &mut fastrand::Rng::with_seed(12);
+        let (mut rows, mut fields, mut revoked) = (empty(), Packed::EMPTY_MAP, Revocations::default());
+        let mut most_wards = 0;
+        for round in 0..600 {
+            let live = Vec::from_iter(rows.records().map(|record| record.number));
+            let [number, asker] = [(); 2].map(|()| random.choice(&live).copied());
+            let asker = asker.filter(|_| random.u8(..8) > 0).map(TokenId::listed);
+            let request = match (number, random.u8(..20)) {
+                (Some(number), 0) => TokenRequest::Revoke { number, asker },
+                (Some(number), 1..5) => TokenRequest::Rotate { number, holder: None, asker, signer: 7 },
+                _ => make(asker),
+            };
+            let amendment = answer(&rows, &revoked, &request, random);
+            rows.apply(&amendment);
+            fields = fields.patched(&amendment.patch_of_fields());
+            revoked.add(&amendment.ended);
+            if round % 20 == 0 {
+                let mut converted = empty();
+                converted.apply(&Amendment::of_fields(&fields));
+                assert!(rows.records().eq(converted.records()) && rows.children().eq(converted.children()));
+                assert!(rows.wards().eq(converted.wards().filter(|(_, ward)| !revoked.contains(ward))));
+                assert_eq!(rows.has_signer(7), rows.records().next().is_some());
+                most_wards = most_wards.max(rows.wards().count());
+            }
+        }
+        assert!(most_wards > 0);
+    }
+
+    #[test]
+    fn a_token_writes_a_few_small_pages_however_many_there_are() {
+        let (random, revoked, mut rows) = (&mut fastrand::Rng::with_seed(12), Revocations::default(), empty());
+        for _ in 0..5_000 {
+            let amendment = answer(&rows, &revoked, &make(Some(TokenId::listed(7))), random);
+            let bytes = rows.apply(&amendment).iter().map(|(.., page)| page.bytes().len()).sum::<usize>();
+            assert!(bytes < 3_000, "{bytes} bytes");
+        }
+        assert!(rows.bytes() < 5_000 * 90, "{} bytes", rows.bytes());
+    }
+}
