@@ -221,7 +221,7 @@ impl Gateway {
                 own.absences.push(self.ask_core(move |core| core.absence_of(absent)).await?)
             }
             Question::Usage { creator } => {
-                own.scripts = self.status().await?.scripts;
+                own.scripts = self.ask_core(|core| core.script_uses().to_vec()).await?;
                 own.scripts.retain(|script| creator.as_ref().is_none_or(|creator| *creator == script.creator));
             }
             Question::Top(query) => own.ranking = self.config.recordings.costs.rank(query, std::time::Instant::now()),

@@ -48,7 +48,7 @@ fn a_plain_purchase_never_suspends_and_fails_as_any_other() {
     assert_eq!(outcomes, [None, None, Some(Code::Insufficient)]);
     assert_eq!(goods(&mut cluster, [&stall, &buyer]), [[20, 3], [5, 2]]);
     assert_eq!(cluster.total(|counters| counters.trades_foreseen), 3);
-    let scripts = cluster.host(1).status().unwrap().scripts;
+    let scripts = cluster.host_mut(1).node_mut().unwrap().script_uses();
     assert_eq!(scripts.iter().find(|it| it.script == "stall").map(|it| it.suspensions), Some(0));
 }
 
