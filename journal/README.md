@@ -126,6 +126,7 @@ One page for each design decision: the problem, the options with their numbers, 
 - [An owner's invariants](invariants.md), checked after each simulated step, and the mistakes that were planted for them
 - [A model of the handlers' rule](model-of-the-rule.md)
 - [The fault harness](fault-harness.md), [the load driver](load-driver.md) and [its three mixes](three-mixes.md)
+- [One store of code for each node](code-store.md), idle creators, and tokens as rows
 - [The city](city.md): a workload with a real world's shape, what 0.3.0 does with it, and where the time goes
 - [Against 0.3.0](against-0.3.0.md): what the arena, sales and the new watches gain on a quiet machine, and the city that neither build carries
 - [What the fixes since 0.2.0 cost](cost-of-the-fixes.md)
