@@ -94,6 +94,11 @@ pub fn lacks_attendance(format: Format) -> bool {
     format <= PREVIOUS
 }
 
+/// An owner of 0.3.0 relies on its lease only for a fetch that names its own reign.
+pub fn takes_only_a_shards_own_tie(format: Format) -> bool {
+    format <= PREVIOUS
+}
+
 /// Format 8 has no messages with steps, and no `Wish::Only`. Its updates shorten only the items.
 #[inline]
 pub fn sends_whole_states(format: Format) -> bool {

@@ -132,6 +132,60 @@ fn a_deposed_owners_provisional_answer_is_not_believed() {
     }
 }
 
+/// Node 5 owns two shards, and node 1 has read an object of the first a second ago. Returns the reader, and an object of the second.
+fn tied_to_node(seed: u64) -> (Cluster, Name, Name) {
+    let mut cluster = world_of(Setup { seed, checks_contract: false, ..Setup::new(9, 2) });
+    cluster.deploy("reader", READER).unwrap();
+    let reader = cluster.id_on(1, "reader");
+    cluster.create(&reader, Some("reader"), json!({}), &[]).unwrap();
+    let shards = Vec::from_iter(cluster.map().shards.iter().filter(|it| it.members[0] == 5).map(|it| it.id));
+    let [first, second] = [0, 1].map(|at| cluster.id_in(shards[at], "far"));
+    [&first, &second].into_iter().for_each(|id| _ = cluster.create(id, None, json!({ "n": 0 }), &[]).unwrap());
+    cluster.run_for(10 * SECOND);
+    assert_eq!(cluster.event(&reader, "loop", json!({ "ids": [first] })), Ok(json!([0])));
+    cluster.run_for(SECOND);
+    (cluster, reader, second)
+}
+
+#[test]
+fn a_cold_read_from_a_quiet_shard_of_a_known_node_takes_two_messages() {
+    let (cluster, reader, far) = &mut tied_to_node(1);
+    let sent = std::rc::Rc::new(std::cell::RefCell::new(Vec::new()));
+    let noted = sent.clone();
+    cluster.steer(move |message| {
+        match message {
+            PeerMessage::Fetch(_) => noted.borrow_mut().push("fetch"),
+            PeerMessage::Fetched { electorate: None, .. } => noted.borrow_mut().push("answer"),
+            PeerMessage::Fetched { .. } | PeerMessage::Poll { .. } => noted.borrow_mut().push("poll"),
+            PeerMessage::WantReading { is_beacon: false, .. } => noted.borrow_mut().push("tie"),
+            _ => {}
+        }
+        Fate::Pass
+    });
+    assert_eq!(cluster.event(reader, "loop", json!({ "ids": [far] })), Ok(json!([0])));
+    assert_eq!(*sent.borrow(), ["fetch", "answer"]);
+}
+
+#[test]
+fn a_nodes_tie_does_not_vouch_for_a_lease_that_a_hidden_pause_has_outlasted() {
+    for seed in 0..5 {
+        let (cluster, reader, far) = &mut tied_to_node(seed);
+        cluster.intercept(|packet| match packet.peer_message() {
+            Some(PeerMessage::TookOver { .. } | PeerMessage::Owner { .. }) if packet.to == 1.into() => Fate::Drop,
+            Some(PeerMessage::Log(_)) if packet.to == 5.into() => Fate::Drop,
+            _ => Fate::Pass,
+        });
+        freeze(cluster, 5, 900 * MS, |cluster| {
+            cluster.run_for(450 * MS);
+            cluster.set_n(far, 1);
+        });
+        let request = read(cluster, reader, "loop", std::slice::from_ref(far));
+        cluster.run_for(100 * MS);
+        cluster.stop_intercepting();
+        assert_ne!(cluster.wait_for_result(request), Ok(json!([0])), "seed {seed}");
+    }
+}
+
 #[test]
 fn no_answer_shows_one_object_from_after_its_readers_hidden_pause_and_another_from_before() {
     for (seed, way) in (0..6).zip(WAYS.into_iter().cycle()) {
