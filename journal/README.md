@@ -15,6 +15,9 @@ One page for each design decision: the problem, the options with their numbers, 
 - [Trades of several legs, and standing offers](legs-and-standing-offers.md)
 - [Goods](goods.md): properties in place of a count, and a mint that costs a draft nothing
 - [Changed items](changed-items.md): a large inventory is streamed once
+- [Changed fields, and a stream's cursor](changed-fields.md)
+- [Stubs of any size, and the order of a loop](large-stubs.md)
+- [One tie for all of a node's shards](node-ties.md)
 - [Presence](presence.md): a numbered stay fences each game server
 - [Frames and sensors](frames.md), and why the index is no crate
 - [Settlements](settlements.md): one number for each pair of shards settles their verdicts.

@@ -22,4 +22,4 @@ HTTP streams must ask with `items=changed`, since released programs expect `item
 | ffeeafc5 | 2.14 | 0.81 | 39 ms |
 | With changed items | 1.25 | 0.31 | 16 ms |
 
-A fetch and a client's read still carry the whole inventory.
+Format 9 has replaced this between nodes with [changed fields](changed-fields.md). A client's read still carries the whole inventory.
