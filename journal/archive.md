@@ -58,3 +58,27 @@ Seeds 1 to 200 read 470 shards' increments, of which 19 crossed a split and 45 a
 | A page of history repeats the row at its cursor | 3 of 80 seeds |
 | A change of timers gets no note | None of 80 seeds, whose scripts change their state with their timers. The seeded test in `backup/since.rs` changes timers alone, and was not run with this mistake. |
 | An object with an unchanged hold is left out | None of 80 seeds. It takes a hold that lasts through two cuts, with its verdict between them. |
+
+## Measured
+
+`scripts/measure-archive`, with a debug build. Four nodes and the command shared four cores of a very busy host, and all files were in memory. So trust the ratios, and not the times.
+
+| Ten million small objects | Bytes | Time | CPU of the busiest process |
+|---|---|---|---|
+| A whole backup | 173.6 MB | 18.0 s | 20.3 s |
+| An increment after a change of 1%, three times | 4.97 MB, or 2.9% | 1.3, 1.3 and 1.8 s | 0.5 s |
+| A whole backup in four parts, on the same four cores | 184.0 MB | 13.1 s | 5.9 s |
+
+Four parts cut the busiest process's CPU 3.5-fold. They had no cores of their own, so the goal of a third of the time is not shown.
+At 300,000 objects, a chain of three increments took 2.6 s to restore, with 3.1 s of CPU. Four parts took 2.5 s, with 1.0 s in the busiest. Ten million were not restored.
+
+`audit --item` read 100 million rows from one file in 15.6 s, on one core. Its memory was not measured in that run.
+
+Each run below had 50,000 objects and 20 s of load, with a backup every 20 s, which is 15 times the default.
+
+| Load | Servers' CPU without an archiver, s | With one | p99 without, ms | With one |
+|---|---|---|---|---|
+| `market`, 2,000 a second | 15.2, 15.7, 15.3 | 17.1, 15.9, 15.6 | 36, 36, 35 | 49, 48, 37 |
+| `world`, 3,000 a second | 16.3 | 18.9 | 23 | 23 |
+
+Under `market` the medians differ by 4.3%, and the worst pair by 12%. The one pair of `world` differs by 16%, and the cause was not found. The instructions of an event were not counted.
