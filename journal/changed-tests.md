@@ -700,3 +700,4 @@ Five tests of the grid changed with [favourites and resting acknowledgements](ma
 | `loads_go_one_at_a_time_until_a_takeover_needs_them` | It looked just before and after 300 ms, when a busy owner's heir is now long in a hurry. It does that for an idle owner, and the same at 120 ms for a busy one. |
 | `a_slow_machine_lends_its_shards_and_one_that_paused_keeps_them` | With rounds, its machine at 150 times the cost waits 25 ms where it waited 42. That is a mild delay, which the director bears for ten seconds. The machine is now 250 times slower, and must lend as soon as before. |
 | `scripts/check-rolling` | That no node's log name a malformed message, also the log of an older build that is started after the finish in order to be refused | The same of every process but those. Version 0.3.0 decodes the first message of a frame that it refuses, and warns if format 9 has added that message. It did so in 5 of 40 such starts, and stopped as it should each time. |
+| `a_paid_call_waits_for_room_or_its_turn_at_the_end_of_a_long_chain` | It made its relay while 14 large letters were being saved, which is refused or not by the timing, with rounds or without. It now makes the relay first, and asks the same of the sale. |
