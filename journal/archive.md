@@ -72,7 +72,7 @@ Seeds 1 to 200 read 470 shards' increments, of which 19 crossed a split and 45 a
 Four parts cut the busiest process's CPU 3.5-fold. They had no cores of their own, so the goal of a third of the time is not shown.
 At 300,000 objects, a chain of three increments took 2.6 s to restore, with 3.1 s of CPU. Four parts took 2.5 s, with 1.0 s in the busiest. Ten million were not restored.
 
-`audit --item` read 100 million rows from one file in 15.6 s, on one core. Its memory was not measured in that run.
+`audit --item` read 100 million rows from one file in 15.6 s, on one core. Limited to 256 MiB of data, it took 17.1 s.
 
 Each run below had 50,000 objects and 20 s of load, with a backup every 20 s, which is 15 times the default.
 
