@@ -38,6 +38,7 @@ One page for each design decision: the problem, the options with their numbers, 
 - [Why each wait for a failed server is needed](waits.md)
 - [What a waiting handler keeps](waiting-handlers.md), and [sharers that follow each other](followers.md)
 - [The whitelist](whitelist.md) of plain code, and [circles](circles.md) of calls
+- [A handler has one state](one-state.md), and [cheap waits](cheap-waits.md): `world.all`, and handlers that end with their letter
 - [Drafts](drafts.md): when a turn runs again, and what it may reuse
 - [Lanes](lanes.md), which replaced [lines behind a paused handler](lines.md)
 - [The check of sleeps](check-of-sleeps.md) at deploy, which replaced [the trace and second looks](second-looks.md)

@@ -62,6 +62,8 @@ The invariants found no bug in the product. Three of them were first written too
 | An awaited letter is in the outbox | A restore brings handlers back before their letters, and a stalled start marks a call that has had effects with `SPENT`. |
 | A waiter at a gate has the alarm that it names | It keeps the time of an alarm that has rung, until it is tested. |
 
+Since [a handler has one state](one-state.md), a shelved or stalled handler says so itself. One more invariant requires the frame, the draft and the waits that go with each state.
+
 ## What is not checked
 
 Timers, watches, sessions, streams and replicas have no invariants yet. Nor have the heaps of waiting handlers, which a node counts over all its shards, or an owner that is still taking over.
