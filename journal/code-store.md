@@ -51,7 +51,7 @@ They reduced 1,774 scripts to outlines, swept 520 and heard 2,089 deploys. An in
 | Code leaves the ledger while a handler needs it | The invariant, in `a_suspended_handler_needs_neither_the_home_nor_any_store` |
 | A sweep marks nothing | `a_node_drops_the_code_that_no_shard_uses_and_keeps_the_rest` |
 | A user ignores a gap in a stream of deploys | Nothing. Its next question then seems unanswered, so the stream begins again half a second later. |
-| A move does not wait for its joiners | Nothing at first, since the story's new owner happened to be one of the home's members. |
+| A move does not wait for its joiners | `a_shard_gives_its_code_to_a_node_before_it_moves_there`, once it looked at each joiner's disk. Its first form only ran a handler, and passed. |
 
 ## Figures
 

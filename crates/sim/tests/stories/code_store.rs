@@ -6,7 +6,7 @@ use lanternfall_model::protocol::{Admin, Op};
 use lanternfall_model::{MAP_OBJECT, MS, Name, NodeId, OPERATOR, SECOND, script_object_id};
 use lanternfall_sim::cluster::{Crash, Fate};
 use lanternfall_sim::{Cluster, Setup};
-use lanternfall_world::{CodeMessage, PeerMessage};
+use lanternfall_world::{CodeMessage, PeerMessage, Urgency};
 use serde_json::json;
 use std::{cell::Cell, rc::Rc};
 
@@ -193,8 +193,9 @@ fn members_that_come_back_with_empty_disks_one_by_one_have_the_code_once_they_ar
 fn a_shard_gives_its_code_to_a_node_before_it_moves_there() {
     let mut lamp = Lamp::new(Capacities::default());
     let (old, shard) = (lamp.members(), lamp.cluster.map().shard_of(&lamp.id).id);
-    // No member's list reaches a joiner, so it has only what it was given beforehand.
+    // A joiner can fetch nothing in the background, so it has only what it was given beforehand.
     lamp.cluster.steer(move |it| match it {
+        PeerMessage::Code(it) if matches!(**it, CodeMessage::Want(Urgency::Background, _)) => Fate::Drop,
         PeerMessage::Code(it) if matches!(&**it, CodeMessage::Copies { copies, .. } if copies.shard == shard) => {
             Fate::Drop
         }
@@ -208,12 +209,12 @@ fn a_shard_gives_its_code_to_a_node_before_it_moves_there() {
             .iter()
             .all(|it| it.id != *node)))
     );
-    old.iter().for_each(|node| lamp.cluster.crash(*node, Crash::Kill));
-    lamp.cluster.steer(|it| match it {
-        PeerMessage::Code(it) if matches!(**it, CodeMessage::Parcel(_)) => Fate::Drop,
-        PeerMessage::Feed(_) | PeerMessage::Fetched { .. } => Fate::Drop,
-        _ => Fate::Pass,
-    });
+    let sealed = lanternfall_script::compile(&lamp.script, &source(1)).unwrap().keeping_tables(true).seal();
+    let home = members(&lamp.cluster, &script_object_id(OPERATOR, &lamp.script));
+    assert!(lamp.members().iter().any(|node| !home.contains(node)));
+    for node in lamp.members() {
+        assert!(lamp.cluster.host(node).disk.durably_holds(sealed.bytes()), "node {node} lacks the code");
+    }
     assert_eq!(lamp.edition(), 1);
 }
 
