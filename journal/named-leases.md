@@ -48,6 +48,6 @@ These are the longest waits of `world` on four real nodes, with logs in memory, 
 | 60,000, 500,000, paused | 639 | 594 | 319, 248 | 51 and 147 |
 | 60,000, 500,000, killed | 852 | 573 | 326, 336 | 251 and 47 |
 
-So 350 ms is shown only at the lighter load. In the last run the host's stalls had lengthened the lease, as they should. An hour without a takeover has not been run.
+So 350 ms is shown only at the lighter load. In the last run the host's stalls had lengthened the lease, as they should. An even load of 20,000 a second had no takeover in 150 s on that host. An hour has not been run.
 
 The planted mistake was a follower that promises for less than it echoes. The check for overlapping leases finds it.

@@ -26,3 +26,6 @@ A node takes another's answer to a fetch without knowing what it rested on. So o
 | With it | 41 | 47 |
 
 About one seed of the simulator in seven has the option, and then freezes no machine with its clock. 14 of the 100 seeds from 8100000 had it, and held.
+
+The planted mistake was to confirm an owner that has no lease, which `an_owner_that_trusts_its_clock_is_confirmed_at_once_but_only_while_it_holds_its_lease` finds.
+A false word went unseen: 101 seeds that had the option and drew freezes all the same broke no promise. So the seeds seldom make a frozen owner answer before it hears of its successor, and show little about that danger.

@@ -217,3 +217,20 @@ fn an_owner_that_is_cut_off_loses_its_lease_before_another_gains_it_whichever_it
         sim.wait(400 * MS, MS, |sim| sim.owner(0).is_some_and(|owner| owner != 0));
     }
 }
+
+#[test]
+fn an_owner_that_trusts_its_clock_is_confirmed_at_once_but_only_while_it_holds_its_lease() {
+    let mut sim = busy(1, MS);
+    sim.process(0).log.trust_clocks();
+    sim.part(&[0]);
+    let mut confirmations = 0;
+    for _ in 0..380 {
+        sim.run_for(MS);
+        let (clock, holds_lease) = (sim.nodes[0].clock(sim.now), sim.owner(0) == Some(0));
+        let log = &mut sim.process(0).log;
+        log.step(clock);
+        assert_eq!(log.confirmed_at(0) == clock, holds_lease);
+        confirmations += u64::from(holds_lease);
+    }
+    assert!(confirmations > 100 && sim.owner(0) == Some(1));
+}
