@@ -610,3 +610,5 @@ Up to 94 they are the bugs of 62b93f0, ranked within their kinds. Those from 100
 | [7800](7800-a-frozen-node-reads-its-own-lost-shard.md) | A node whose clock had stood still gave a view with too low an age | Open |
 | [8400](8400-a-line-is-left-after-a-preempted-turn.md) | A destroyed object's line stood still after a preempted turn | Fixed |
 | [8401](8401-a-cut-frame-names-format-255.md) | A damaged frame could stop a node | Fixed |
+| [8500](8500-an-old-scripts-home-stops-an-object.md) | An object stopped serving while its former script's home was down | Fixed |
+| [8501](8501-an-upgrade-needs-its-scripts-home.md) | Under a new owner, a waiting upgrade needs its script's home | Open |

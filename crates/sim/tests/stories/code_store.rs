@@ -1,9 +1,10 @@
 //! A node keeps each script once, and a shard's objects run while their scripts' home is down.
 
 use crate::world::{World, world_of};
+use lanternfall_client::Call;
 use lanternfall_model::limits::Capacities;
 use lanternfall_model::protocol::{Admin, Op};
-use lanternfall_model::{MAP_OBJECT, MS, Name, NodeId, OPERATOR, SECOND, script_object_id};
+use lanternfall_model::{Code, MAP_OBJECT, MS, Name, NodeId, OPERATOR, Principal, Role, SECOND, script_object_id};
 use lanternfall_sim::cluster::{Crash, Fate};
 use lanternfall_sim::{Cluster, Setup};
 use lanternfall_world::{CodeMessage, PeerMessage, Urgency};
@@ -306,4 +307,135 @@ fn events_keep_their_order_while_their_code_is_read() {
     let notes = Vec::from_iter((0..10).map(|at| cluster.begin_event(&ids[at % 2], "note", json!(at.to_string()))));
     notes.into_iter().for_each(|note| _ = cluster.wait(note).unwrap());
     assert_eq!(ids.map(|id| cluster.field(&id, "trail")), ["02468", "13579"]);
+}
+
+fn with_state_version(version: u32, edition: u64) -> String {
+    let head = format!(
+        "return {{ state_version = {version}, _upgrade = function() end,
+            rent = function(self) self.state.is_let = true world.sleep(60000) end,"
+    );
+    source(edition).replacen("return {", &head, 1)
+}
+
+#[test]
+fn a_sleepers_script_serves_after_a_change_of_script_though_its_home_is_down() {
+    for (capacities, has_mend) in [(Capacities::default(), false), (forgetful(), false), (forgetful(), true)] {
+        let mut lamp = Lamp::new(capacities);
+        let (id, shard) = (lamp.id.clone(), lamp.cluster.map().shard_of(&lamp.id).id);
+        let is_near = |name: &String| lamp.cluster.map().shard_of(&script_object_id(OPERATOR, name)).id == shard;
+        let next = (0..).map(|number| format!("torch{number}")).find(is_near).unwrap();
+        lamp.cluster.deploy(&next, &with_state_version(2, 9)).unwrap();
+        lamp.cluster.deploy(&lamp.script, &with_state_version(1, 2)).unwrap();
+        lamp.cluster.run_for(120 * SECOND);
+        lamp.cluster.begin_event(&id, "rent", json!(null));
+        lamp.cluster.run_for(SECOND);
+        if has_mend {
+            lamp.cluster.deploy(&lamp.script, &with_state_version(1, 3)).unwrap();
+            lamp.cluster.run_for(10 * SECOND);
+        }
+        lamp.stop_home();
+        lamp.cluster.call(&id, Op::SetScript { script: next.as_str().into(), init: false }).unwrap();
+        assert_eq!(lamp.edition(), 2 + u64::from(has_mend));
+        lamp.cluster.crash(1, Crash::Kill);
+        assert_eq!(lamp.edition(), 2 + u64::from(has_mend), "after a failover");
+        lamp.cluster.run_for(60 * SECOND);
+        assert_eq!(lamp.edition(), 9);
+    }
+}
+
+#[test]
+fn so_does_its_earlier_version_under_a_new_owner() {
+    let mut lamp = Lamp::new(Capacities::default());
+    let id = lamp.id.clone();
+    lamp.cluster.deploy(&lamp.script, &with_state_version(1, 2)).unwrap();
+    lamp.cluster.begin_event(&id, "rent", json!(null));
+    lamp.cluster.run_for(SECOND);
+    lamp.cluster.deploy(&lamp.script, &with_state_version(2, 3)).unwrap();
+    lamp.stop_home();
+    assert_eq!(lamp.edition(), 2);
+    lamp.cluster.crash(1, Crash::Kill);
+    let got = lamp.cluster.event(&id, "which", json!(null)).map_err(|error| error.code);
+    lanternfall_known_bug::known_bug(8501, "it times out", || {
+        assert_ne!(got, Err(Code::Timeout), "it times out");
+        assert_eq!(got, Ok(json!(2)));
+    });
+}
+
+#[test]
+fn deploys_reach_every_object_through_splits_moves_and_bad_disks() {
+    for seed in crate::world::seeds(2) {
+        let random = &mut fastrand::Rng::with_seed(seed);
+        let capacities = if seed % 2 == 0 { forgetful() } else { Capacities::default() };
+        let mut cluster = world_of(Setup { snapshot_after_bytes: 16 << 10, capacities, seed, ..Setup::new(5, 2) });
+        let ann = cluster.add_client(Principal::new(Role::Creator, "ann".into()), false);
+        // The operator's and Ann's edition of each script.
+        let mut editions = [[0_u64; 2]; 6];
+        let mut last = 0;
+        let mut deploy = |cluster: &mut Cluster, editions: &mut [[u64; 2]; 6], script: usize, is_anns: bool| {
+            last += 1;
+            let (name, text) = (format!("lamp{script}"), source(last));
+            if is_anns {
+                let op = Op::Deploy { source: text.as_str().into() };
+                let request = cluster.submit(ann, Call::new(&*script_object_id("ann", &name), op).timeout_ms(30_000));
+                cluster.wait(request).unwrap();
+            } else {
+                cluster
+                    .call_as_another(&script_object_id(OPERATOR, &name), Op::Deploy { source: text.as_str().into() })
+                    .unwrap();
+            }
+            editions[script][usize::from(is_anns)] = last;
+        };
+        (0..6).for_each(|script| deploy(&mut cluster, &mut editions, script, false));
+        let ids = Vec::from_iter((0..48).map(|at| format!("street{at}:lamp")));
+        for (at, id) in ids.iter().enumerate() {
+            let create =
+                crate::strangers::made_by(["operator", "ann"][at / 6 % 2], &format!("lamp{}", at % 6), json!({}));
+            cluster.call(id, Op::Create(Box::new(create))).unwrap();
+        }
+        let join_at = random.usize(..8);
+        for round in 0..16 {
+            let nodes = Vec::from_iter(cluster.map().nodes.iter().map(|it| it.id));
+            let node = nodes[random.usize(..nodes.len())];
+            let dozer = random.usize(..ids.len());
+            let dozing = cluster.begin_event(&ids[dozer], "doze", json!(1_500));
+            cluster.run_for(50 * MS);
+            let fault = random.u8(..6);
+            if round == join_at {
+                cluster.join_five();
+            } else if round > join_at + 3 && nodes.len() > 8 && fault == 5 {
+                cluster.call(MAP_OBJECT, Op::Admin(Box::new(Admin::Drain(node)))).unwrap();
+            }
+            let is_down = fault < 3;
+            if is_down {
+                cluster.crash(node, Crash::PowerLoss);
+                if fault == 0 && !(join_at..join_at + 3).contains(&round) {
+                    cluster.host_mut(node).empty_folder();
+                }
+            } else if fault == 3 {
+                cluster.pause(node, random.u64(..10 * SECOND));
+            }
+            for _ in 0..3 {
+                cluster.run_for(random.u64(..700 * MS));
+                deploy(&mut cluster, &mut editions, random.usize(..6), random.u8(..4) == 0);
+            }
+            cluster.run_for(3 * SECOND);
+            for (at, id) in ids.iter().enumerate() {
+                let [common, own] = editions[at % 6];
+                let expected = if at / 6 % 2 == 1 && own > 0 { own } else { common };
+                assert_eq!(
+                    cluster.event(id, "which", json!(null)),
+                    Ok(json!(expected)),
+                    "seed {seed}, round {round}, fault {fault}, {id}"
+                );
+            }
+            cluster.wait(dozing).unwrap();
+            if is_down {
+                cluster.start(node);
+            }
+            cluster.run_for(SECOND);
+            let is_ready =
+                |it: &Cluster| it.map().nodes.iter().all(|n| it.host(n.id).status().is_some_and(|s| s.ready));
+            assert!(cluster.poll_until(60 * SECOND, is_ready), "seed {seed}, round {round}");
+        }
+    }
 }

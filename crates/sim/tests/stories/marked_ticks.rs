@@ -77,3 +77,54 @@ fn every_tick_runs_once_and_in_its_period_whenever_the_owner_dies() {
         }
     }
 }
+
+const CLOCK: &str = r#"
+local clock = {}
+function clock.start(self)
+    self.state.since = world.now()
+    world.every(4000, "_tick")
+end
+function clock.set_alarm(_, event) world.after(event.args, "_ring") end
+function clock._ring() end
+function clock._tick(self)
+    for _ = 1, self.state.work do end
+    table.insert(self.state.periods, (world.now() - self.state.since + 200) // 4000)
+    if self.state.naps then world.sleep(1000) end
+end
+return clock"#;
+
+#[test]
+fn so_it_does_through_splits_and_pauses_and_beside_other_timers_and_sleeps() {
+    for seed in seeds(3) {
+        let mut random = fastrand::Rng::with_seed(seed);
+        let snapshot_after_bytes = [2 << 10, 1 << 20][seed as usize % 2];
+        let mut cluster = world_of(Setup { snapshot_after_bytes, seed, ..Setup::new(5, 2) });
+        cluster.deploy("clock", CLOCK).unwrap();
+        let ids = Vec::from_iter((0..60).map(|number| format!("street{}:clock{number}", number % 20)));
+        for id in &ids {
+            let state = json!({ "work": 200_000 * random.usize(..2), "naps": random.bool(), "periods": [] });
+            cluster.create(id, Some("clock"), state, &[]).unwrap();
+        }
+        let starts = Vec::from_iter(ids.iter().map(|id| cluster.begin_event(id, "start", json!(null))));
+        starts.into_iter().for_each(|start| drop(cluster.wait(start).unwrap()));
+        let began = cluster.now();
+        for period in 1..14 {
+            cluster.run_to(began + (period * PERIOD_MS - 20 + random.u64(..60)) * MS);
+            let node = random.u32(1..=5);
+            match random.u8(..4) {
+                _ if period == 3 => cluster.join_five(),
+                0 => drop(cluster.event(&ids[random.usize(..60)], "set_alarm", json!(random.u64(..9_000))).unwrap()),
+                1 => cluster.pause(node, 600 * MS),
+                _ => {
+                    cluster.crash(node, Crash::Kill);
+                    cluster.run_for(SECOND);
+                    cluster.start(node);
+                }
+            }
+        }
+        cluster.run_to(began + (14 * PERIOD_MS + PERIOD_MS / 2) * MS);
+        for id in &ids {
+            assert_eq!(cluster.field(id, "periods"), json!(Vec::from_iter(1..=14)), "seed {seed}, {id}");
+        }
+    }
+}

@@ -9,7 +9,7 @@ use lanternfall_model::{
 };
 use lanternfall_sim::cluster::{Address, Crash, Fate, create_op};
 use lanternfall_sim::{Cluster, Setup};
-use lanternfall_world::PeerMessage;
+use lanternfall_world::{CodeMessage, PeerMessage};
 use serde_json::{Value as Json, json};
 
 const THING: &str = "return {
@@ -272,7 +272,10 @@ fn an_object_that_is_made_after_a_deploy_has_its_version_though_the_news_is_late
 fn a_shard_that_has_a_script_is_not_sent_it_again_for_each_creation() {
     let mut cluster = world();
     let purse = kept_on(&cluster, 3, OPERATOR, 1).remove(0);
-    cluster.deploy(&purse, &format!("return {{ look = function() return '{}' end }}", "x".repeat(20_000))).unwrap();
+    // Code travels compressed.
+    let mut random = fastrand::Rng::with_seed(0);
+    let noise = String::from_iter((0..20_000).map(|_| random.alphanumeric()));
+    cluster.deploy(&purse, &format!("return {{ look = function() return '{noise}' end }}")).unwrap();
     let create = |cluster: &mut Cluster, name: &str| {
         cluster.create(&cluster.id_on(1, name), Some(&purse), json!({ "cents": 1 }), &[]).unwrap();
     };
@@ -281,7 +284,8 @@ fn a_shard_that_has_a_script_is_not_sent_it_again_for_each_creation() {
     let sent = std::rc::Rc::new(std::cell::Cell::new(0));
     let counted = sent.clone();
     cluster.steer(move |message| {
-        if matches!(message, PeerMessage::Fetched { .. } | PeerMessage::EnrolledCopyAnswer { .. }) {
+        let is_parcel = matches!(message, PeerMessage::Code(it) if matches!(**it, CodeMessage::Parcel(_)));
+        if is_parcel || matches!(message, PeerMessage::Fetched { .. } | PeerMessage::EnrolledCopyAnswer { .. }) {
             counted.set(counted.get() + lanternfall_model::wire::size(message));
         }
         Fate::Pass

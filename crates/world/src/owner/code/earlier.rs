@@ -17,6 +17,7 @@ impl Owner {
     pub(in crate::owner) fn earlier_kind(&mut self, present: u32, script: Name, cx: &mut Context) -> u32 {
         let position = self.kind(&self.books.kinds[present as usize].creator.clone(), &Some(script), cx);
         self.pin_homes_of(position, cx);
+        self.begins_to_load_kind(position, cx);
         if position != present && self.knows_versions(position, cx) {
             self.rebind(position, cx);
         }
@@ -41,7 +42,7 @@ impl Owner {
     }
 
     /// The code that was current last among the versions of an object's script that fit its state. None if the script keeps no
-    /// such version, or this node has yet to hear from its home.
+    /// such version, or if that is an older one and this node has yet to hear from its home.
     #[cold]
     pub(in crate::owner) fn last_fitting_code(
         &mut self,
@@ -50,11 +51,16 @@ impl Owner {
         holders: &[Arc<Script>],
         cx: &Context,
     ) -> Option<Arc<Script>> {
-        let (version, kind) = (self.books.state_version_of(id), &self.books.kinds[position as usize]);
+        let version = self.books.state_version_of(id);
         let fits = |script: &Script| script.state_version() == version && !is_deleted(script);
         if let Some(earlier) = self.code.scripts.kinds[position as usize].earlier.as_ref().filter(|it| fits(it)) {
             return Some(earlier.clone());
         }
+        // After a `set-script` the current version usually fits, and the shard has that while its home is down.
+        if let Some(current) = self.loaded_code(position, cx).filter(|it| fits(it)) {
+            return Some(self.code.scripts.kinds[position as usize].earlier.insert(current).clone());
+        }
+        let kind = &self.books.kinds[position as usize];
         if kind.code.is_none() || !self.has_current_copy(position, cx) {
             return None;
         }

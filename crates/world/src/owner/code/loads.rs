@@ -59,7 +59,11 @@ impl Owner {
     /// Begins to read the code of an object, and says whether that was needed.
     pub fn begins_to_load_code_of(&mut self, id: &Name, cx: &mut Context) -> bool {
         let kind = self.books.objects.get(id).map(|object| object.kind);
-        kind.and_then(|kind| self.unloaded_code(kind, cx)).is_some_and(|key| cx.code.load(key, cx.link.now))
+        kind.is_some_and(|kind| self.begins_to_load_kind(kind, cx))
+    }
+
+    pub(super) fn begins_to_load_kind(&mut self, kind: u32, cx: &mut Context) -> bool {
+        self.unloaded_code(kind, cx).is_some_and(|key| cx.code.load(key, cx.link.now))
     }
 
     /// For work that has just been taken from the kind's queue.
