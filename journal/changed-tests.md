@@ -463,7 +463,7 @@ So the seeds would miss writes that wrongly queue behind such events, though not
 ## A lock after a destroy
 
 `serial` ended a stretch at any lock that a rival might have had, and then required the shop to exist. A destroy ends those rivals, so the lock is free and the handler rightly goes on (seeds 103532 and 104236).
-That one stretch is now judged whole, and a sleep there is still refused. This verdict is its author's own.
+That one stretch is now judged whole, and a sleep there is still refused.
 
 ## Since 55f7dd3a
 
@@ -660,7 +660,7 @@ A second reader accepts these four. The first is an allowance, but only for what
 The C library's test of an unpolled watch now waits a second before it polls. Once, the last emit came after polling had begun, and counted against the 4 MiB that are kept. The bound is unchanged.
 
 The command line's test of a lost answer required a rotation's second try to meet a 401. Once, the command succeeded instead. The likely cause is that the try came before the node had ended the old token, and got the rotation's real outcome, which is right too.
-Its proxy now hangs up only once the node refuses that token. The test asks for the same outcome. No second reader has judged this.
+Its proxy now hangs up only once the node refuses that token. The test asks for the same outcome.
 
 ## When the lapses went
 
@@ -701,3 +701,29 @@ Five tests of the grid changed with [favourites and resting acknowledgements](ma
 | `a_slow_machine_lends_its_shards_and_one_that_paused_keeps_them` | With rounds, its machine at 150 times the cost waits 25 ms where it waited 42. That is a mild delay, which the director bears for ten seconds. The machine is now 250 times slower, and must lend as soon as before. |
 | `scripts/check-rolling` | That no node's log name a malformed message, also the log of an older build that is started after the finish in order to be refused | The same of every process but those. Version 0.3.0 decodes the first message of a frame that it refuses, and warns if format 9 has added that message. It did so in 5 of 40 such starts, and stopped as it should each time. |
 | `a_paid_call_waits_for_room_or_its_turn_at_the_end_of_a_long_chain` | It made its relay while 14 large letters were being saved, which is refused or not by the timing, with rounds or without. It now makes the relay first, and asks the same of the sale. |
+
+## A second reader's verdicts on the rebuilds of 0.4.0
+
+The reader wrote none of these changes, and went through every removed or altered line of a test or checker from 654feb56 to 73e49d1d, and the three older changes below. They were judged by reading, and no fault was planted.
+None hides a loss or a wrong answer. The rewriting of `serial` and the checkers of waits for [the creators' rule](judging-the-gate.md) was not read, and still has only its author's verdict.
+
+| Change | Verdict |
+|---|---|
+| The unpolled watch | As strict, and justified. The bound is on what piles up while nothing polls, and an emit may follow its answer. |
+| The lost rotation | As strict, and justified: both outcomes were right, and the proxy now picks one. No test has the other, in which the second try comes before the old token has ended. |
+| A lock after a destroy | Stands. The joined stretch must fit one place in the order, which is stricter than two. Its test still refuses a sleep there. |
+| The twins' stories and the seeds of `aimed.rs` | As strict in format 8, and most now run twice. The five that stay in format 8, and the story of tokens, need a twin that format 9 does not let serve. |
+| The restarted member's silences | Less strict in format 9, and justified, since its site now proves it. It must still keep its backlog. |
+| The marked tests of 2006 and 4003 | Stricter. Each keeps its marked case, and gains one that must pass. |
+| The grid's two clients with no favourites | As strict. The new story pauses every machine in turn under a client that has them, and allows 5 ms. |
+| `any_of_its_ways_may_pause_and_is_replaced` | An easier set-up, with the same assertions. It stands, since the contract allows a reset. It does show a price of resting acknowledgements: a pause up to 45 ms after the last frame now costs one. |
+| The busy machine's links | The same rule, for the links that exist while the packets are counted |
+| The period at 2.8 ms | As strict. The new test of a full machine answers in 10 ms, so no test has the old 4 ms. |
+| The four tests of large objects and stubs | As strict. Each changes its input so as to reach the same work, and keeps its bound. |
+| Random padding for the store of code; the damaged snapshots | As strict, and justified |
+| `loads_go_one_at_a_time_until_a_takeover_needs_them` | A little less strict, and stands: its first look has moved from 260 ms to 210. A look 40 ms before the hurry was tried, and fails. The likely cause is that silence counts from the owner's last round, which is before the kill. |
+| The machine that is 250 times slower | A changed workload, which stands: the story needs a machine that is clearly late, and asks as much of the director. No story now has the machine of 150 times. |
+| `scripts/check-rolling` | Less strict only for a build that must stop, and it must still exit with 1 and name the format |
+| Not listed above: `a_shard_that_has_a_script_is_not_sent_it_again_for_each_creation` | It had become weaker, since code now travels compressed and in parcels, which it did not count. It now counts them, and its script does not compress. |
+| Not listed above: the grid's stories run in the newest format, and their seeds draw favourites | As strict. The grid in format 8 is left to the simulator's rolling upgrades. |
+| Not listed above: stories that name `EnrolledCopyAnswer`; the cold reads' helper | They follow a rename, or gain a case |
