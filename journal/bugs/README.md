@@ -612,3 +612,4 @@ Up to 94 they are the bugs of 62b93f0, ranked within their kinds. Those from 100
 | [8401](8401-a-cut-frame-names-format-255.md) | A damaged frame could stop a node | Fixed |
 | [8500](8500-an-old-scripts-home-stops-an-object.md) | An object stopped serving while its former script's home was down | Fixed |
 | [8501](8501-an-upgrade-needs-its-scripts-home.md) | Under a new owner, a waiting upgrade needs its script's home | Open |
+| [8502](8502-a-sleeper-pays-for-compressed-code.md) | A sleeper was charged for its code's compressed size | Fixed |

@@ -193,6 +193,20 @@ fn sleepers_are_charged_for_their_arguments_and_their_old_code() {
 }
 
 #[test]
+fn so_they_are_for_code_that_the_node_keeps_compressed() {
+    let mut yard = Yard::new(Capacities { resting_bytes: 200_000, ..Capacities::default() });
+    let is_refused = |number: usize| {
+        let (script, id) = (format!("hoarder{number}"), format_name!("{}:bob{number}", yard.region));
+        yard.cluster.deploy(&script, &format!("-- {}\n{SOURCE}", "x".repeat(40_000))).unwrap();
+        yard.cluster.call(&id, Op::Create(Box::new(made_by("bob", &script, json!({}))))).unwrap();
+        let nap = yard.cluster.begin_event(&id, "nap", json!(null));
+        yard.cluster.run_for(100 * MS);
+        yard.cluster.outcome(nap).is_some()
+    };
+    assert!((0..8).any(is_refused), "sleepers kept eight scripts of 40 KB");
+}
+
+#[test]
 fn large_results_do_not_lock_a_game_server_out_of_its_keyed_requests() {
     let mut yard = Yard::new(Capacities { key_outcome_bytes: 100_000, ..Capacities::default() });
     let (book, game, avatar) = (yard.hoarder("operator"), yard.game(), yard.region.clone());
