@@ -1,8 +1,9 @@
 # Bug 8501: under a new owner, a waiting upgrade needs its script's home
 
-**Open.** It loses nothing, and takes two failures.
+**Open.** It loses nothing, and needs a whole shard to be down.
 
 **How it shows.** A deploy raises `state_version` while a handler of the object sleeps, so the earlier version serves its events. The script's home then loses its quorum, and the object's shard changes owner. Events now time out, until the home is back or the sleeper ends.
+By the code, no change of owner is needed if the deploy is a creator's first, the operator's script that it replaces has its home down, and the sleeper runs an older version of that.
 
 **Cause.** Only the home knows which version was the last of the object's `state_version`. The first owner had that from its replica of the script's object, and the new one cannot fetch it. By its code, 0.3.0 does the same unless the new owner's node already has that replica.
 

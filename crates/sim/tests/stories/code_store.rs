@@ -362,6 +362,30 @@ fn so_does_its_earlier_version_under_a_new_owner() {
 }
 
 #[test]
+fn the_operators_script_serves_a_sleepers_object_after_its_creators_deploy_though_its_home_is_down() {
+    let mut lamp = Lamp::new(Capacities::default());
+    let (id, shard) = (Name::from(format!("{}:stall", lamp.id)), lamp.cluster.map().shard_of(&lamp.id).id);
+    let is_near = |name: &String| lamp.cluster.map().shard_of(&script_object_id(name, &lamp.script)).id == shard;
+    let creator = (0..).map(|number| format!("ann{number}")).find(is_near).unwrap();
+    lamp.cluster.deploy(&lamp.script, &with_state_version(1, 2)).unwrap();
+    let create = crate::strangers::made_by(&creator, &lamp.script, json!({}));
+    lamp.cluster.call(&id, Op::Create(Box::new(create))).unwrap();
+    lamp.cluster.run_for(120 * SECOND);
+    lamp.cluster.begin_event(&id, "rent", json!(null));
+    lamp.cluster.run_for(SECOND);
+    lamp.stop_home();
+    let client = lamp.cluster.add_client(Principal::new(Role::Creator, creator.as_str().into()), false);
+    let deploy = Op::Deploy { source: with_state_version(2, 9).as_str().into() };
+    let request = lamp.cluster.submit(client, Call::new(&*script_object_id(&creator, &lamp.script), deploy));
+    lamp.cluster.wait(request).unwrap();
+    lamp.cluster.run_for(SECOND);
+    lamp.id = id;
+    assert_eq!(lamp.edition(), 2);
+    lamp.cluster.run_for(60 * SECOND);
+    assert_eq!(lamp.edition(), 9);
+}
+
+#[test]
 fn deploys_reach_every_object_through_splits_moves_and_bad_disks() {
     for seed in crate::world::seeds(2) {
         let random = &mut fastrand::Rng::with_seed(seed);

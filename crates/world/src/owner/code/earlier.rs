@@ -77,6 +77,11 @@ impl Owner {
         }
         // The operator's, which the creator's has replaced. It is not cached, since the kind's other objects may never have run it.
         let is_running = |script: &Script| holders.iter().any(|holder| holder.hash == script.hash);
+        if states.len() == 1 {
+            // Its home has not answered, but a holder may run the last version that the shard had.
+            let replaced = self.code.scripts.kinds[position as usize].replaced.as_deref()?;
+            return holders.iter().find(|holder| holder.hash == *replaced && fits(holder)).cloned();
+        }
         copies.find(|versions| versions.iter().any(is_running))?.into_iter().find(fits).map(Arc::new)
     }
 }
