@@ -3,7 +3,7 @@
 //! `SEEDS=0..20000 cargo test --release -p lanternfall-log random` runs more.
 
 use crate::sim::{MemoryDisk, Random, SPLIT, Setup, Sim};
-use lanternfall_model::{MS, NodeId, SECOND, ShardId};
+use lanternfall_model::{MS, Micros, NodeId, SECOND, ShardId};
 use std::{
     panic::catch_unwind,
     sync::{
@@ -96,6 +96,11 @@ impl Storm {
             }
             19 => sim.node(id).process.iter_mut().for_each(|process| process.log.retire()),
             20 if sim.setup.voters == 5 => sim.node(id).lateness[any as usize % 2] = span.min(270 * MS),
+            // These end about when a lease, a promise or an election's wait does.
+            21 if sim.setup.takes_turns => {
+                let until = sim.now + 180 * MS + sim.random.below(140 * MS);
+                sim.stalls.extend((0..nodes).filter(|to| *to != any).map(|to| ((id, to), until)));
+            }
             _ => heal(sim),
         }
         if fault == 19 {
@@ -185,6 +190,55 @@ fn random_faults_lose_nothing_and_heal_if_each_reboot_is_a_move() {
     run_seeds("0..80", |seed| {
         let (voters, victims) = [(4, 1), (4, 2), (5, 1), (5, 2)][seed as usize % 4];
         run_with(seed, voters, victims, Setup { changes_sites: true, ..setup(&mut Random::new(!seed)) })
+    });
+}
+
+/// Links keep their order and lose nothing by chance, so series last, and name short leases.
+fn beside_idle_groups(seed: u64) -> Setup {
+    let random = &mut Random::new(!seed);
+    let (round_trip, shards) = (random.pick(&[200, 2 * MS, 10 * MS]), random.pick(&[6, 9]));
+    let links = Setup { round_trip, jitter: 0, loss_percent: 0, repeat_percent: 0, ..setup(random) };
+    Setup { nodes: links.nodes.min(5), shards, takes_turns: true, proposal_gap: 8 * MS, snapshot_bytes: 10, ..links }
+}
+
+#[test]
+fn random_faults_lose_nothing_and_heal_where_idle_groups_share_a_series_with_busy_ones() {
+    run_seeds("0..12", |seed| run_with(seed, 4 + (seed % 2) as NodeId, 1, beside_idle_groups(seed)));
+}
+
+#[test]
+fn whatever_ails_one_node_every_idle_or_busy_group_soon_commits_again() {
+    run_seeds("0..12", |seed| {
+        let mut sim = Sim::settled(seed, Setup { load_time: MS, ..beside_idle_groups(seed) });
+        let (nodes, shards) = (sim.setup.nodes, sim.setup.shards);
+        for fault in 0..7 {
+            let (calm, id) = (SECOND + sim.random.below(2 * SECOND), sim.random.below(nodes.into()) as NodeId);
+            sim.run_for(calm);
+            sim.say(format_args!("fault {fault} on {id}"));
+            match fault {
+                0 => sim.kill(id),
+                1 => sim.node(id).paused_until = Micros::MAX,
+                2 => sim.cuts.extend((0..nodes).map(|other| (id, other))),
+                3 => sim.cuts.extend((0..nodes).map(|other| (other, id))),
+                4 => (1..nodes - 1).for_each(|step| sim.cut_both_ways(id, (id + step) % nodes)),
+                5 => sim.replace_disk(id, MemoryDisk::default()),
+                _ => {
+                    sim.cut_power(id);
+                    sim.start(id);
+                }
+            }
+            sim.run_for(1500 * MS);
+            let acknowledged = |sim: &Sim, shard| sim.histories.get(&shard).map_or(0, |it| it.acknowledged);
+            let before = Vec::from_iter((0..shards).map(|shard| (shard, acknowledged(&sim, shard))));
+            for shard in 0..shards {
+                let owner =
+                    sim.owner(shard).unwrap_or_else(|| panic!("shard {shard} has no owner after fault {fault}"));
+                sim.process(owner).propose(shard, vec![1]);
+            }
+            sim.wait(500 * MS, MS, |sim| before.iter().all(|(shard, was)| acknowledged(sim, *shard) > *was));
+            heal(&mut sim);
+            sim.settle();
+        }
     });
 }
 

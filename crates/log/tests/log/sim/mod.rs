@@ -54,6 +54,8 @@ pub struct Setup {
     pub snapshot_bytes: usize,
     /// Each owner proposes to each of its shards about this often. 0 is never.
     pub proposal_gap: Micros,
+    /// Only every third shard gets proposals, each for a second and a half, so quiescent groups share a series with busy ones.
+    pub takes_turns: bool,
     pub entry_bytes: u64,
     pub load_time: Micros,
     /// Whether members that have restarted wait for the fourth.
@@ -77,6 +79,7 @@ impl Default for Setup {
             snapshot_after_bytes: 16 << 10,
             snapshot_bytes: 100,
             proposal_gap: 10 * MS,
+            takes_turns: false,
             entry_bytes: 200,
             load_time: MS,
             doubts_disks: true,
@@ -379,9 +382,11 @@ impl Sim {
 
     fn propose_everywhere(&mut self) {
         self.next_proposal = self.now + 1 + self.random.below(2 * self.setup.proposal_gap);
+        let turn = self.now / (1500 * MS);
+        let has_turn = |shard: &ShardId| !self.setup.takes_turns || u64::from(*shard) % 3 == turn % 3;
         let running = self.nodes.iter_mut().filter(|node| node.paused_until <= self.now);
         for process in running.filter_map(|node| node.process.as_mut()) {
-            for shard in Vec::from_iter(process.chains.keys().copied()) {
+            for shard in Vec::from_iter(process.chains.keys().copied().filter(has_turn)) {
                 let mut data = self.random.below(u64::MAX).to_le_bytes().to_vec();
                 data.resize(8 + self.random.below(2 * self.setup.entry_bytes) as usize, 0);
                 process.propose(shard, if self.random.chance(1) { Vec::new() } else { data });
