@@ -74,3 +74,7 @@ So a further idle shard costs half of what it did. The rest is outside the log: 
 | The owner ignores the list of those that have left | Its story, and the random faults within ten seeds |
 | A round counts as synced one frame early | Its story |
 | The series does not compare clocks | Its story |
+| A silent series wakes no follower | Half the seeds of `whatever_ails_one_node…` in `random.rs` |
+| The owner takes the longest lease, whichever was promised | A third of them |
+
+The other random faults give every shard entries at once, so none is quiescent beside a busy one. That test and one more in `random.rs` let shards take turns.
