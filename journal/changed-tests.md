@@ -727,3 +727,14 @@ None hides a loss or a wrong answer. The rewriting of `serial` and the checkers 
 | Not listed above: `a_shard_that_has_a_script_is_not_sent_it_again_for_each_creation` | It had become weaker, since code now travels compressed and in parcels, which it did not count. It now counts them, and its script does not compress. |
 | Not listed above: the grid's stories run in the newest format, and their seeds draw favourites | As strict. The grid in format 8 is left to the simulator's rolling upgrades. |
 | Not listed above: stories that name `EnrolledCopyAnswer`; the cold reads' helper | They follow a rename, or gain a case |
+
+### The log's and the grid's changes, read again
+
+Another reader, who wrote none of them, read the changes that came with sites, rounds, named leases and resting acknowledgements, and agrees with each verdict above. Ties changed no test.
+
+| Change | What this reading adds |
+|---|---|
+| The seeds of `aimed.rs` | Format 9 no longer has a twin that shares its first process's site. That is justified: it takes two machines with one UUID, which the promises rule out. |
+| The story of tokens in format 8 | As strict. Its guard is in `node/revocations.rs`, which counts no proof of the log's, so the lapses' end did not change it. |
+| The machine that is 250 times slower | An easier workload, and justified. `a_mild_delay_moves_shards_only_if_it_lasts` has the case that it left, for the director alone. |
+| `a_paid_call_waits_for_room_or_its_turn_at_the_end_of_a_long_chain` | As strict, and justified. Only the set-up's order changed, and the sale still follows all 14 events. |
