@@ -29,3 +29,5 @@ About one seed of the simulator in seven has the option, and then freezes no mac
 
 The planted mistake was to confirm an owner that has no lease, which `an_owner_that_trusts_its_clock_is_confirmed_at_once_but_only_while_it_holds_its_lease` finds.
 A false word went unseen: 101 seeds that had the option and drew freezes all the same broke no promise. So the seeds seldom make a frozen owner answer before it hears of its successor, and show little about that danger.
+
+The history check's cluster `leases` has the option, on real processes, and held at seed 8600. The planted mistake was an owner that takes its lease to last five seconds. `bounded-age`, `versions-for-scripts` and the background load then each found stale reads.
