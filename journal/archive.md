@@ -56,8 +56,8 @@ Seeds 1 to 200 read 470 shards' increments, of which 19 crossed a split and 45 a
 | Planted mistake | Found by |
 |---|---|
 | A page of history repeats the row at its cursor | 3 of 80 seeds |
-| A change of timers gets no note | None of 80 seeds, whose scripts change their state with their timers. The seeded test in `backup/since.rs` changes timers alone, and was not run with this mistake. |
-| An object with an unchanged hold is left out | None of 80 seeds. It takes a hold that lasts through two cuts, with its verdict between them. |
+| A change of timers gets no note | None of 80 seeds, whose scripts change their state with their timers. Two tests in `backup/since.rs` change timers alone, and both find it. |
+| An object with an unchanged hold is left out | None of 80 seeds. It takes a hold that lasts through two cuts, with its verdict between them. A test in `backup/since.rs` has one, and finds it. |
 
 ## Measured
 

@@ -686,6 +686,16 @@ Five tests of the grid changed with [favourites and resting acknowledgements](ma
 | `first_views_leave_as_their_subscriber_reads_them_and_a_slow_one_holds_up_no_other` | Changed one small field, so that each first view was 50 KB | Changes the large field too, since a small change no longer makes a large first view |
 | `a_map_that_is_full_of_them_spends_its_budget_and_no_more`, `keys_that_meet_their_chain_spend_the_budget_and_no_more` | Took the `type` of a map of colliding keys, which decoded it | Take its length, which still does. The bounds are the same. |
 | `every_runaway_gets_limit_and_leaves_the_engine_sound` | Had a loop over 30,000 short keys, whose sort now fits a stretch | Has keys with 60 bytes in common, which must be compared whole |
+
+A second reader, who wrote none of these, accepts all four.
+
+| Test | Verdict |
+|---|---|
+| The missed change | As strict. It still requires that exactly two messages were lost. It no longer loses the two older messages, which a world of format 8 still sends. |
+| The first views | As strict. With the old write no first view would be large, and the story would test nothing. |
+| The colliding maps | As strict, since `type` no longer looks into a map. A map that is too slow is now filled only in part, so the reader added a test that no such part is ever stored. |
+| The runaway loop | Justified. The old keys now count about 1.6 ms of the stretch's 6. The new ones pass the 48 bytes that a sort skips, so they reach the costly path. |
+
 ## Since 0.3.0: the store of code
 
 | Test | It asked for | It asks for |

@@ -53,12 +53,12 @@ mod tests {
     use super::*;
     use crate::backup::bookmarks::{Bookmarks, FIRST_STORE_PAGE};
     use crate::backup::export;
-    use crate::ledger::{ArchiveEffect, Delta, Effect, EntryHeader, Kind, SavedKey, Timer};
+    use crate::ledger::{ArchiveEffect, Delta, Effect, EntryHeader, Kind, SavedKey, Timer, Watch};
     use fastrand::Rng;
     use lanternfall_log::Machine;
     use lanternfall_model::archive::chain::{Shard, Text, merge};
     use lanternfall_model::backup::file::Line;
-    use lanternfall_model::backup::{Captured, Settlement, StorePart};
+    use lanternfall_model::backup::{Captured, Settlement, StorePart, Told};
     use lanternfall_model::protocol::Reply;
     use lanternfall_model::{Items, Packed, Slot, format_name, slot_of};
 
@@ -66,6 +66,15 @@ mod tests {
     type Link = (Shard, Vec<u8>);
 
     fn link_of(ledger: &Ledger, since: Option<u64>) -> Link {
+        settled_link_of(ledger, since, Vec::new())
+    }
+
+    /// `verdicts` are the holds that other shards have committed.
+    fn settled_link_of(ledger: &Ledger, since: Option<u64>, verdicts: Vec<(Slot, u64)>) -> Link {
+        let (first_slot, last_slot, objects) = (ledger.first_slot, ledger.last_slot, ledger.objects.len() as u64);
+        let captured =
+            Captured { first_slot, last_slot, verdicts, received: vec![], objects, bytes: 0, directory: None };
+        let settlement = Settlement::of(vec![captured.clone()]);
         let (since, mut bookmarks) = (since.and_then(|revision| Since::of(ledger, revision)), Bookmarks::default());
         let (mut texts, mut next) = (Vec::new(), Some(0));
         while let Some(at) = next {
@@ -73,11 +82,8 @@ mod tests {
             let page =
                 if is_of_stores { bookmarks.page(ledger, at) } else { export::page(ledger, 1, since, at) }.unwrap();
             next = page.1.or((!is_of_stores && since.is_none()).then_some(FIRST_STORE_PAGE));
-            texts.push(Text::of(page.0, &Settlement::default()));
+            texts.push(Text::of(page.0, &settlement));
         }
-        let (first_slot, last_slot, objects) = (ledger.first_slot, ledger.last_slot, ledger.objects.len() as u64);
-        let captured =
-            Captured { first_slot, last_slot, verdicts: vec![], received: vec![], objects, bytes: 0, directory: None };
         (
             Shard::of(&captured, texts.iter().map(|text| &text.shard)),
             texts.iter().flat_map(|it| it.records.clone()).collect(),
@@ -143,17 +149,82 @@ mod tests {
         })
     }
 
+    fn for_archive(effect: ArchiveEffect) -> Effect {
+        Effect::Archive(Box::new(effect))
+    }
+
+    fn archived_ledger() -> Ledger {
+        let mut ledger = Ledger::new(1, 0, Slot::MAX);
+        let kind = Box::new(Kind { creator: "c".into(), script: None, code: None });
+        ledger.apply(Effect::Kind { position: 0, kind });
+        ledger.apply(for_archive(ArchiveEffect::Read { revision: 0, bytes_max: 16 << 10 }));
+        ledger
+    }
+
+    const ID: Name = Name::new_static("town:shop");
+
+    fn ledger_with_an_object() -> Ledger {
+        let mut ledger = archived_ledger();
+        ledger.apply(Effect::Create { id: ID, kind: 0, state: Packed::EMPTY_MAP, items: Items::NONE });
+        ledger
+    }
+
+    /// Adds a link, which must be an increment if the chain has any, and must change what the chain holds.
+    #[track_caller]
+    fn extend(chain: &mut Vec<Link>, ledger: &mut Ledger, verdicts: &[(Slot, u64)]) {
+        let since = chain.last().map(|(shard, _)| shard.revision);
+        let before = since.map(|_| records_in(chain));
+        ledger.apply(Effect::Cut { take: 1, slot: 0 });
+        let link = |since| settled_link_of(ledger.cut(1).unwrap(), since, verdicts.into());
+        chain.push(link(since));
+        assert_eq!(chain.last().unwrap().0.since, since);
+        assert_eq!(records_in(chain), records_in(&[link(None)]));
+        assert_ne!(Some(records_in(chain)), before);
+        ledger.apply(Effect::ForgetCut(1));
+    }
+
+    #[test]
+    fn an_increment_has_each_change_that_leaves_its_objects_revision_alone() {
+        let (mut ledger, mut chain) = (ledger_with_an_object(), Vec::new());
+        extend(&mut chain, &mut ledger, &[]);
+        let timer =
+            |due_ms, every_ms| Effect::Timer { id: ID, timer: Timer::new("_t".into(), due_ms, every_ms, Packed::NIL) };
+        let watch = Watch { target: "town:door".into(), handler: "_w".into(), max_age_ms: 100, gap_ms: 100 };
+        for effect in [
+            timer(5_000, None),
+            timer(9_000, None),
+            Effect::Cancel { id: ID, name: "_t".into() },
+            timer(100, Some(100)),
+            Effect::Cancel { id: ID, name: "_t".into() },
+            Effect::Watch { id: ID, watch },
+            Effect::Told { id: ID, target: "town:door".into(), told: Told { version: 7, lost: None } },
+            Effect::Unwatch { id: ID, target: "town:door".into() },
+            Effect::StateVersion { id: ID, version: 2 },
+        ] {
+            ledger.apply(effect);
+            extend(&mut chain, &mut ledger, &[]);
+        }
+    }
+
+    #[test]
+    fn an_increment_settles_a_hold_whose_verdict_has_come_in_another_shard_since_the_last_cut() {
+        let (mut ledger, mut chain) = (ledger_with_an_object(), Vec::new());
+        let trade = crate::TradeId { shard: 2, reign: Default::default(), number: 1 };
+        let (debit, credit) = (Items::NONE, Items::of([("coins", 5)]));
+        ledger.apply(Effect::Hold { id: ID, trade, coordinator: "ada".into(), debit, credit });
+        let hold = ledger.revision;
+        extend(&mut chain, &mut ledger, &[]);
+        extend(&mut chain, &mut ledger, &[(slot_of(&ID), hold)]);
+        ledger.apply(Effect::Release { id: ID, hold, committed: true });
+        extend(&mut chain, &mut ledger, &[]);
+        assert_eq!(records_in(&chain).0.len(), 1);
+    }
+
     #[test]
     fn a_chain_equals_a_whole_backup_through_splits_snapshots_a_full_ring_and_too_many_notes() {
         let (mut increments, mut wholes) = (0, 0);
         for seed in 0..6 {
-            let (mut rng, mut ledger) = (Rng::with_seed(seed), Ledger::new(1, 0, Slot::MAX));
-            let for_archive = |effect| Effect::Archive(Box::new(effect));
-            ledger.apply(Effect::Kind {
-                position: 0,
-                kind: Box::new(Kind { creator: "c".into(), script: None, code: None }),
-            });
-            ledger.apply(for_archive(ArchiveEffect::Read { revision: 0, bytes_max: 16 << 10 }));
+            let (mut rng, mut ledger) = (Rng::with_seed(seed), archived_ledger());
             let mut chain = vec![link_of(&ledger, None)];
             for round in 1..=12 {
                 let header = EntryHeader { clock_ms: ledger.clock_ms + rng.u64(..1_000), unix_ms: round };
