@@ -25,7 +25,7 @@ So the write has one more part, which removes the script. It has no route of its
 The name goes into the archive's list before the first change. A command that is killed half-way then leaves a restore erasing too much, and never too little.
 A name that neither the world nor the backup has is refused, since a slip of the keyboard would otherwise take that name for good.
 
-A restored world serves for a moment before its players are erased again. Erasure uses ordinary requests, and a closed cluster takes none.
+Erasure uses ordinary requests, and a closed cluster takes none. So a restore [leaves the players' data out](bugs/8700-a-restore-serves-an-erased-player.md), and erases the rest once the world has opened.
 
 `--mentions` counts a dot as part of a name only if a letter or a digit lies past it. Names may have dots, and so may the end of a sentence in a letter.
 

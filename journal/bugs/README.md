@@ -613,3 +613,5 @@ Up to 94 they are the bugs of 62b93f0, ranked within their kinds. Those from 100
 | [8500](8500-an-old-scripts-home-stops-an-object.md) | An object stopped serving while its former script's home was down | Fixed |
 | [8501](8501-an-upgrade-needs-its-scripts-home.md) | Under a new owner, a waiting upgrade needs its script's home | Open |
 | [8502](8502-a-sleeper-pays-for-compressed-code.md) | A sleeper was charged for its code's compressed size | Fixed |
+| [8700](8700-a-restore-serves-an-erased-player.md) | A restored world served an erased player's data | Fixed |
+| [8701](8701-a-half-restored-world-serves-replicas.md) | A half-restored world answered reads of replicas, and streams | Fixed, but for a node that owns no shard |

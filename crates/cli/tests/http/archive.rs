@@ -4,7 +4,7 @@ use crate::backup::{command, succeed};
 use crate::cluster::{Cluster, lanternfall, refusal, signal, wait_for};
 use crate::library::connect;
 use crate::world::{self, Visitor, token};
-use lanternfall_client::{Client, Event};
+use lanternfall_client::{Client, Event, RegionUpdate, Update};
 use rustix::process::Signal;
 use serde_json::{Value, json};
 use std::collections::{BTreeMap, BTreeSet};
@@ -328,8 +328,8 @@ fn pruning_keeps_every_link_of_a_backup_that_it_keeps() {
     assert_eq!(count_of(&new), 4);
 }
 
-#[test]
-fn a_backup_counts_only_with_all_its_parts_and_a_world_that_lacks_a_part_never_serves() {
+#[tokio::test(flavor = "multi_thread")]
+async fn a_backup_counts_only_with_all_its_parts_and_a_world_that_lacks_a_part_never_serves() {
     let (old, dir) = (world::start(), tempfile::tempdir().unwrap());
     let dir = dir.path();
     // Enough to keep a part busy while the test looks.
@@ -350,12 +350,21 @@ fn a_backup_counts_only_with_all_its_parts_and_a_world_that_lacks_a_part_never_s
     wait_for("the restore to begin", || codes().contains(&503).then_some(()));
     signal(parts[2].id(), Signal::STOP);
     assert!(refusal(&mut with(command("restore", &new, dir), &["--part", "3/3"])).contains("has already begun"));
+    wait_for("every shard to close", || codes().iter().all(|code| *code == 503).then_some(()));
+    let client = connect(&new.file).await;
+    let (mut ann, mut town) = (client.follow("ann"), client.follow_region("town"));
     for _ in 0..10 {
         std::thread::sleep(std::time::Duration::from_millis(200));
         assert!(!codes().contains(&200) && parts[0].try_wait().unwrap().is_none());
     }
+    let from_a_replica =
+        |node| Visitor::operator(&new, node).send("GET /v1/objects/ann?max_age_ms=500&min_version=0", "").status;
+    let served = (Vec::from_iter(new.ids().into_iter().map(from_a_replica)), ann.try_next(), town.try_next());
     signal(parts[2].id(), Signal::CONT);
     assert!(parts.iter_mut().all(|part| part.wait().unwrap().success()));
+    assert!(matches!(&served, (codes, None, None) if codes == &[503; 4]), "{served:?}");
+    assert!(matches!(ann.next().await, Ok(Update::View { object: Some(_), .. })));
+    assert!(matches!(town.next().await, Ok(RegionUpdate::Spawn(_))));
     assert_eq!(count_of(&new), 1);
     assert_eq!(succeed(command("backup", &new, &dir.join("again.jsonl")))["items"]["coins"], 61_000);
 }

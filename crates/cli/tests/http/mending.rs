@@ -316,3 +316,39 @@ fn an_erased_player_leaves_an_empty_avatar_and_is_erased_again_after_a_restore()
     archive_once(&old, dir, &[]);
     assert_eq!(audit(dir, &["--object", "ada", "--item", "coins"]).last().unwrap()["gave"]["coins"], 50);
 }
+
+#[test]
+fn a_restored_world_never_serves_an_erased_players_data_even_if_the_command_is_killed() {
+    const PET: &str = "return { nap = function(self) world.sleep(600000); self.state.naps = 1 end }";
+    let (old, dir) = (Cluster::start(4), tempfile::tempdir().unwrap());
+    let dir = dir.path();
+    old.ok(1, "PUT", "/v1/scripts/pet", PET);
+    let objects = [
+        json!({ "id": "ada", "state": { "name": "Ada L." }, "items": { "coins": 50 } }),
+        json!({ "id": "ada:worn.pet", "script": "pet", "state": { "owner": "Ada L." } }),
+        json!({ "id": "ada:fountain", "state": { "depth": 2 } }),
+        json!({ "id": "bo", "state": { "name": "Bo" } }),
+    ];
+    objects.into_iter().for_each(|object| load(&old, [object].into_iter()));
+    ["ada", "bo"].iter().for_each(|id| _ = patch(&old, id, json!({ "stores": { "diary": { "monday": id } } })));
+    Visitor::operator(&old, 1).send("POST /v1/objects/ada:worn.pet/events/nap?timeout_ms=300", "{}");
+    archive_once(&old, dir, &[]);
+    // The others keep the command busy once the world has opened.
+    let others = String::from_iter((0..20_000).map(|number| format!("player{number}\n")));
+    std::fs::write(dir.join("erased"), others + "ada\n").unwrap();
+
+    let new = Cluster::start(4);
+    let mut restore = command("restore", &new, dir).spawn().unwrap();
+    let is_open = |id: &str| Visitor::operator(&new, 1).send(&format!("GET /v1/objects/{id}"), "").status == 200;
+    crate::cluster::wait_for("the erasure to begin", || is_open("player0").then_some(()));
+    restore.kill().unwrap();
+    restore.wait().unwrap();
+
+    let file = new.dir().join("now.jsonl");
+    assert_eq!(succeed(command("backup", &new, &file))["suspended_handlers"], 0);
+    assert_eq!(get(&new, "ada")["state"], json!({ "erased": true }));
+    assert!(!std::fs::read_to_string(&file).unwrap().contains("Ada L."));
+    assert_eq!(get(&new, "ada:fountain")["state"], json!({ "depth": 2 }));
+    let entries = Vec::from_iter(exported(&file, &[]).into_iter().filter(|line| line["store"] == "diary"));
+    assert_eq!(entries, [json!({ "id": "bo", "store": "diary", "key": "monday", "value": "bo" })]);
+}

@@ -3,12 +3,13 @@
 use super::backups::{self, Backup, CutFile, Manifest, Piece};
 use super::folder::{Folder, read_json};
 use crate::everyday::backup::progress;
+use crate::everyday::mending::erased::Blanker;
 use crate::terminal::time;
 use anyhow::{Context, Result, anyhow, ensure};
 use lanternfall_model::archive::chain::{merge, read_mail};
 use lanternfall_model::archive::{Part, Slots, overlap};
 use lanternfall_model::backup::file::{Line, PageText, Writer};
-use lanternfall_model::{Map, Slot};
+use lanternfall_model::{Map, Name, Set, Slot};
 use rayon::prelude::*;
 use std::fs::File;
 use std::io::{self, BufWriter};
@@ -91,7 +92,7 @@ impl Chain {
         merge(links, emit)
     }
 
-    fn assemble(&self, part: Part) -> Result<Assembled> {
+    fn assemble(&self, part: Part, erased: &Set<Name>) -> Result<Assembled> {
         let (Link { backup, pieces, .. }, slots) = (self.newest(), self.slots_of(part));
         self.0.iter().try_for_each(|link| link.verify(slots))?;
         let CutFile { header, .. } = read_json(&backup.cut_path())?;
@@ -113,7 +114,8 @@ impl Chain {
             emit(Line::Counters { clock_ms: shard.clock_ms, revision: shard.revision })?;
             read_mail(piece.text(piece.stored.mail)?, &mut emit)?;
             if is_own(piece) {
-                self.read_shard(shard.slots, &mut emit)?;
+                let mut blanker = Blanker::new(erased);
+                self.read_shard(shard.slots, |line| blanker.what_is_left_of(line).map_or(Ok(()), &mut emit))?;
             }
             write(page)
         })?;
@@ -170,12 +172,13 @@ impl Moment {
         self.chain.newest().manifest.take
     }
 
-    pub fn assemble(&self, part: Part) -> Result<Assembled> {
+    /// Leaves out the data of the `erased` players.
+    pub fn assemble(&self, part: Part, erased: &[Name]) -> Result<Assembled> {
         let refuse = |cause: anyhow::Error| match cause.is::<NoRoom>() {
             true => cause,
             false => refusal(&self.folder, self.unix_ms(), cause),
         };
-        self.chain.assemble(part).map_err(refuse)
+        self.chain.assemble(part, &erased.iter().cloned().collect()).map_err(refuse)
     }
 }
 

@@ -65,12 +65,12 @@ pub async fn run(args: Args, common: &Common) -> anyhow::Result<()> {
         check_time(&restore.header, args.at)?;
         return fill(restore, common.client().await?, &mut None, &args, common).await;
     }
-    let (moment, part) = (Moment::choose(&args.file, args.at)?, args.part);
+    let (moment, part, erased) = (Moment::choose(&args.file, args.at)?, args.part, erased::read(&args.file)?);
     let client = common.client().await?;
     archive::check_operator(&client, "restore")?;
     let mut meeting = if part.count > 1 { Some(Meeting::join(&client, moment.take(), part).await?) } else { None };
     let read = move || {
-        let Assembled { file, slots } = moment.assemble(part)?;
+        let Assembled { file, slots } = moment.assemble(part, &erased)?;
         let mut restore = Restore::read(file)?;
         restore.share(slots);
         anyhow::Ok(restore)

@@ -1,10 +1,12 @@
-//! Who has been erased: the mark on an avatar, and an archive's list of names.
+//! Who has been erased: the mark on an avatar, an archive's list of names, and what a restore leaves out for them.
 
 use crate::everyday::archive::folder::unless_absent;
 use anyhow::{Context, Result};
+use lanternfall_model::backup::Object;
+use lanternfall_model::backup::file::Line;
 use lanternfall_model::presence::check_bare;
 use lanternfall_model::protocol::ObjectView;
-use lanternfall_model::{Name, Packed};
+use lanternfall_model::{Name, OPERATOR, Packed, Set, is_bare, is_of_avatar, region_of};
 use std::fs::File;
 use std::io::Write;
 use std::os::unix::fs::OpenOptionsExt;
@@ -19,6 +21,41 @@ pub fn mark() -> Packed {
 
 pub fn is_marked(avatar: &ObjectView) -> bool {
     avatar.state.field(b"erased") == Packed::bool(true).bytes()
+}
+
+/// Keeps erased players' data out of one shard's records. Their items and stays remain, for the erasure to burn and end.
+pub struct Blanker<'a> {
+    avatars: &'a Set<Name>,
+    /// An object's record comes before those of its belongings.
+    blanked: Set<Name>,
+}
+
+impl<'a> Blanker<'a> {
+    pub fn new(avatars: &'a Set<Name>) -> Self {
+        Blanker { avatars, blanked: Set::default() }
+    }
+
+    pub fn what_is_left_of(&mut self, mut line: Line) -> Option<Line> {
+        match &mut line {
+            Line::Object { id, contents, plans } if self.is_erased(id, contents) => {
+                contents.state = if is_bare(id) { mark() } else { Packed::EMPTY_MAP };
+                (contents.script, contents.state_version, contents.sensors, *plans) = Default::default();
+                self.blanked.insert(id.clone());
+            }
+            Line::Store { object, .. } | Line::Delivery { object, .. } | Line::Handler { object, .. }
+                if self.blanked.contains(object) =>
+            {
+                return None;
+            }
+            _ => {}
+        }
+        Some(line)
+    }
+
+    /// A creator's object may have had the name before the player did.
+    fn is_erased(&self, id: &Name, object: &Object) -> bool {
+        self.avatars.contains(region_of(id)) && is_of_avatar(id) && (!is_bare(id) || object.creator == OPERATOR)
+    }
 }
 
 fn text_in(archive: &Path) -> Result<String> {

@@ -20,7 +20,7 @@ impl Saved {
     /// A damaged backup is refused here.
     pub fn open(path: &Path, at_ms: Option<u64>) -> Result<Saved> {
         let file = match path.is_dir() {
-            true => Moment::choose(path, at_ms)?.assemble(Part::WHOLE)?.file,
+            true => Moment::choose(path, at_ms)?.assemble(Part::WHOLE, &[])?.file,
             false => load::open(path).with_context(|| format!("cannot read {}", path.display()))?,
         };
         let records = Records::check(file)?;

@@ -3,7 +3,7 @@
 //! Each part keeps telling one shard how far it has come, and hears the same of the others. A new owner therefore knows all
 //! again within a moment, and nothing need be logged.
 
-use crate::request::{Caller, Job};
+use crate::request::{Caller, Job, being_restored};
 use lanternfall_model::archive::{Attendance, Stage};
 use lanternfall_model::protocol::Op;
 use lanternfall_model::{Code, Error, MS, Micros, SECOND};
@@ -41,6 +41,6 @@ impl Parts {
 pub fn check_while_closed(job: &Job) -> Result<(), Error> {
     match (&job.caller, &job.op) {
         (Caller::Script { .. }, _) | (_, Op::Backup(_) | Op::RestoreScript { .. } | Op::Admin(_)) => Ok(()),
-        _ => Err(Code::Refused.because("the world is being restored, and serves nothing until that has finished")),
+        _ => Err(being_restored()),
     }
 }

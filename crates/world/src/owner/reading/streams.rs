@@ -42,7 +42,8 @@ const UNCHANGED_PER_MESSAGE: usize = 250;
 type Key = (ClientId, u64);
 
 enum Stage {
-    /// It was asked for at this time. It waits for the index, and for the followers to confirm that this is still the owner.
+    /// It was asked for at this time. It waits for the index, for the followers to confirm that this is still the owner, and for a
+    /// restore to open the shard.
     Asked(Micros),
     /// Its avatar is not in the stream's region, so it shows nothing.
     Away,
@@ -711,7 +712,7 @@ impl Streams {
         let (mut has_more, mut served) = (false, Vec::new());
         for key in std::mem::take(&mut self.due) {
             let Some(stream) = self.all.get_mut(&key) else { continue };
-            if matches!(stream.stage, Stage::Asked(at) if at > confirmed_at) {
+            if matches!(stream.stage, Stage::Asked(at) if at > confirmed_at || books.archive.is_closed) {
                 self.due.insert(key);
                 continue;
             }
