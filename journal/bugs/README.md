@@ -607,7 +607,7 @@ Up to 94 they are the bugs of 62b93f0, ranked within their kinds. Those from 100
 | [7401](7401-anothers-resend-reorders-overlapping-calls.md) | The resend of one call can reorder a client's other calls | Open |
 | [7500](7500-transfers-put-off-stale.md) | Transfers put off the `stale` of a read whose bound could not be met | Fixed |
 | [7501](7501-a-cut-off-node-repeats-its-window.md) | A node that is cut off repeats its window of subscriptions at every reset | Fixed |
-| [7800](7800-a-frozen-node-reads-its-own-lost-shard.md) | A node whose clock had stood still gave a view with too low an age | Open |
+| [7800](7800-a-frozen-node-reads-its-own-lost-shard.md) | A node whose clock had stood still gave a view with too low an age | Fixed |
 | [8400](8400-a-line-is-left-after-a-preempted-turn.md) | A destroyed object's line stood still after a preempted turn | Fixed |
 | [8401](8401-a-cut-frame-names-format-255.md) | A damaged frame could stop a node | Fixed |
 | [8500](8500-an-old-scripts-home-stops-an-object.md) | An object stopped serving while its former script's home was down | Fixed |

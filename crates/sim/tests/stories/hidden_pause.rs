@@ -490,3 +490,54 @@ fn a_reign_that_begins_after_a_peek_does_not_vouch_for_its_replica() {
     };
     assert_eq!(Vec::from_iter((0..10).filter(is_too_old)), [0u64; 0]);
 }
+
+/// Node 1 loses its shard in a pause, and so never learns that its clock stood still. Once it has the shard back, the target's
+/// owner wakes from such a pause too, replaced and cut off from its followers. So the two clocks seem to have kept in step.
+fn reads_too_old_in_a_later_reign(seed: u64, opts: &serde_json::Value) -> usize {
+    let cluster = &mut world_of(Setup { seed, checks_contract: false, ..Setup::new(9, 1) });
+    let (reader, target) = (cluster.object_on(1, "door", &[]), cluster.object_on(6, "key", &[]));
+    cluster.warm(&reader, &target);
+    let keep_news_from_node_1 = |cluster: &mut Cluster, hears_node_6: bool| {
+        cluster.intercept(move |packet| match (packet.from, packet.to, packet.peer_message()) {
+            (Address::Node(6), Address::Node(1), _) if !hears_node_6 => Fate::Drop,
+            (_, Address::Node(1), Some(PeerMessage::TookOver { .. } | PeerMessage::Owner { .. })) => Fate::Drop,
+            _ => Fate::Pass,
+        });
+    };
+    let stand_still = |cluster: &mut Cluster, node: u32, changed: &Name| {
+        let until = cluster.now() + 900 * MS;
+        cluster.set_drift(node, -999_999);
+        cluster.pause_machine(node, 900 * MS);
+        (node + 1..=node + 3).for_each(|follower| cut(cluster, Address::Node(node), Address::Node(follower)));
+        cluster.run_for(450 * MS);
+        cluster.set_n(changed, 1);
+        assert!(cluster.now() + 250 * MS < until);
+        cluster.run_to(until);
+        cluster.set_drift(node, 0);
+    };
+    keep_news_from_node_1(cluster, false);
+    let first_reign = reign_on_node_1(cluster, &reader);
+    stand_still(cluster, 1, &reader);
+    cluster.run_for(500 * MS);
+    cluster.network.heal();
+    assert!(cluster.poll_until(20 * SECOND, |cluster| {
+        cluster.owner_of(&reader) == Some(1) && reign_on_node_1(cluster, &reader) > first_reign
+    }));
+    cluster.set_n(&reader, 2);
+    stand_still(cluster, 6, &target);
+    keep_news_from_node_1(cluster, true);
+    let requests = Vec::from_iter((0..30).map(|_| {
+        cluster.run_for(7 * MS);
+        cluster.begin_event(&reader, "read", json!({ "id": target, "opts": opts }))
+    }));
+    cluster.run_for(100 * MS);
+    cluster.network.heal();
+    cluster.let_go();
+    requests.into_iter().filter(|request| cluster.wait_for_result(*request).unwrap() == json!(0)).count()
+}
+
+#[test]
+fn a_reign_trusts_no_tie_from_before_it() {
+    let old_reads = |opts| (0..5).map(|seed| reads_too_old_in_a_later_reign(seed, &opts)).sum::<usize>();
+    assert_eq!([json!({}), json!({ "fresh": true })].map(old_reads), [0, 0], "[bounded, fresh]");
+}

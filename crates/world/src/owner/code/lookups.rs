@@ -271,7 +271,7 @@ impl Owner {
     /// What fresh reads have found, or else the members. `None` while that is under way.
     fn look_up(&mut self, number: u64, lookup: &Lookup, asks: Asks, cx: &mut Context) -> Option<Found> {
         let Lookup { creator, script, since, .. } = lookup;
-        let (now, need, mut is_known) = (cx.link.now, Need::of_state(None, *since), true);
+        let (now, need, mut is_known) = (cx.link.now, Need::of_state(None, *since, self.books.since), true);
         let bound = self.code.scripts.position(creator, script).and_then(|it| self.books.kinds[it as usize].code);
         for (id, is_own) in homes(creator, script) {
             if !is_own && bound.is_some_and(|code| code.rank.0) {

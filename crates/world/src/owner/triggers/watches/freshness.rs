@@ -94,7 +94,7 @@ impl Cohort {
     }
 
     fn ask(&mut self, (source, max_age_ms): CohortId, cx: &mut Context) {
-        let (now, watermark) = (cx.link.now, cx.replicas.watermark(source));
+        let (now, watermark) = (cx.link.now, cx.replicas.watermark(source, 0));
         if watermark > self.asked_with && now < young_until(watermark, max_age_ms, 0) {
             self.vain_asks = 0;
         } else if now < self.next_ask {
@@ -134,7 +134,7 @@ impl Freshness {
         reign_began: Micros,
         cx: &mut Context,
     ) -> bool {
-        *judgment != (Judgment { source: cx.replicas.vouching(&watched.0).0, standing: Standing::Trusted })
+        *judgment != (Judgment { source: cx.replicas.vouching(&watched.0, reign_began).0, standing: Standing::Trusted })
             && self.change(watched, judgment, Freshness::judge(watched, *judgment, GRACE, reign_began, cx), cx)
     }
 
@@ -164,8 +164,8 @@ impl Freshness {
 
     /// `grace` is what a target that was trusted gets, if nothing vouches for it now.
     fn judge(watched: &Watched, before: Judgment, grace: Micros, reign_began: Micros, cx: &Context) -> Judgment {
-        let (now, (source, vouched)) = (cx.link.now, cx.replicas.vouching(&watched.0));
-        let watermark = source.and_then(|source| cx.replicas.watermark(source));
+        let (now, (source, vouched)) = (cx.link.now, cx.replicas.vouching(&watched.0, reign_began));
+        let watermark = source.and_then(|source| cx.replicas.watermark(source, reign_began));
         let [source_until, own_until] = [watermark, vouched].map(|it| young_until(it, watched.1, reign_began));
         let standing = match before.standing {
             _ if now < source_until => Standing::Trusted,
@@ -261,7 +261,7 @@ impl Freshness {
     ) {
         let (now, count) = (cx.link.now, self.cohorts.len() as u64);
         let cohort = self.cohorts.get_mut(&id).expect("a check ends with its cohort");
-        let watermark = cx.replicas.watermark(source);
+        let watermark = cx.replicas.watermark(source, reign_began);
         let late_at = young_until(watermark, max_age_ms - max_age_ms / 10 * 3, reign_began);
         let is_young = now < young_until(watermark, max_age_ms, reign_began);
         cohort.late_since = (now >= late_at).then(|| cohort.late_since.unwrap_or(now));
