@@ -67,3 +67,38 @@ They replace these runs on an overloaded host, with `quick` builds. C# had two c
 | `--client typescript --connections 2000` | 15,963 / 22,838 / 32,099 | **45** / **31** / 24 | 51 / 38 / 28 |
 | `--client threads --connections 256`, Python's `Client` | **4,375** / **6,035** / **6,067** | **113** / **70** / **93** | 176 / 136 / 147 |
 | `--batch 250 --connections 4`, from `wrk` | 73,062 / 57,000 / 111,000 | 28 / 24 / 19 | 2 to 3 |
+
+## Again, at `ae96bffa`
+
+The later `ae96bffa` took turns with 0.3.0 by the same method, on another such machine: the same kind of build, four nodes, logs synced to ext4, the newer driver for both, and 0.3.0 first in each of three pairs.
+Each round ran `market`, `world`, the city and `town`, in that order. The city measured for 10 s and the others for 8 s. No change was timed by itself. **No run had a wrong answer or lost an item.**
+
+| Load and rate | Build | Answers a second for each core | Median, ms | Worst stream's p99, ms | Each pair's ratio |
+|---|---|---|---|---|---|
+| `world`, 200,000 | 0.3.0 | 76,035 / 64,352 / 66,876 | 12.7 / 17.3 / 13.8 | 44 / **1,237** / **58** | |
+| | `ae96bffa` | 81,004 / 77,636 / 80,205 | 11.5 / 11.6 / 11.5 | 41 / 42 / 40 | 1.07 / 1.21 / 1.20 |
+| `market`, 95,000 | 0.3.0 | 36,983 / 30,887 / 37,151 | 26.2 / 31.5 / 26.2 | 49.7 / **121** / **57** | |
+| | `ae96bffa` | 59,429 / 62,363 / 49,920 | 22.1 / 21.8 / 23.8 | 33 / 34 / 35 | 1.61 / 2.02 / 1.34 |
+| `town`, 80,000 | 0.3.0 | 32,467 / 35,061 / 30,520 | 12.5 / 12.2 / 12.9 | **50.4** / 47 / **203** | |
+| | `ae96bffa` | 38,066 / 41,810 / 36,530 | 11.5 / 11.5 / 12.2 | 49 / 44 / 48 | 1.17 / 1.19 / 1.20 |
+| The city, `frozen`, 40,000 | 0.3.0 | 7,548 / 5,132 / 8,315 | 105 / - / 85 | - | |
+| | `ae96bffa` | 10,321 / 11,702 / 9,682 | 39 / 25 / 59 | - | 1.37 / 2.28 / 1.16 |
+
+| Load | Build | Answered a second | Errors, % | Server cores | Driver cores |
+|---|---|---|---|---|---|
+| `world` | 0.3.0 | 199,916 / 195,802 / 199,658 | 0 / **0.84** / 0 | 2.63 / 3.04 / 2.99 | 1.69 / 2.13 / 1.88 |
+| | `ae96bffa` | 199,982 / 199,935 / 200,049 | 0 / 0 / 0 | 2.47 / 2.58 / 2.49 | 1.84 / 1.86 / 1.84 |
+| `market` | 0.3.0 | 95,024 / 94,381 / 94,959 | 0 / 0 / 0 | 2.57 / 3.06 / 2.56 | 0.78 / 0.89 / 0.77 |
+| | `ae96bffa` | 94,968 / 95,000 / 95,023 | 0 / 0 / 0 | 1.60 / 1.52 / 1.90 | 0.73 / 0.71 / 0.86 |
+| `town` | 0.3.0 | 80,008 / 79,980 / 79,988 | 0 / 0 / 0 | 2.46 / 2.28 / 2.62 | 0.97 / 0.91 / 1.03 |
+| | `ae96bffa` | 80,003 / 80,018 / 80,051 | 0 / 0 / 0 | 2.10 / 1.91 / 2.19 | 0.94 / 0.89 / 1.01 |
+| The city | 0.3.0 | 31,869 / 19,243 / 33,978 | **20.0** / **51.9** / **15.1** | 4.22 / 3.75 / 4.09 | 2.68 / 2.86 / 2.82 |
+| | `ae96bffa` | 36,336 / 37,761 / 34,231 | **9.0** / **6.1** / **15.5** | 3.52 / 3.23 / 3.54 | 2.66 / 2.48 / 2.83 |
+
+- By the medians, `world` gains 20%, `market` 61%, `town` 17% and the city 37% for each core. In no load do the two builds' ranges overlap. Outside the city, the newer build kept the limits in all nine runs, and 0.3.0 in three.
+- **The city is still not carried.** In every run of both builds, all 20 streams broke the limit on waits. In the third pair, the newer build failed a slightly larger share than 0.3.0. The kinds of error were not recorded, and no profile was taken.
+- **`world` shows no gain over `e5706467`,** whose median above is 82,373 against 80,205 here. 0.3.0's best runs are alike on the two machines, and against its best run here the newer build gains only 2 to 7%. The two newer builds did not take turns.
+- **The machine's speed varied,** although its cores waited for the host's for under 0.3 s in every round. 0.3.0's second round was slow in `market`, `world` and the city, and the driver used more CPU there too, so the ratios over 2 are flattered. The newer build's third round was its worst in `market`, `town` and the city, again with a costlier driver.
+- 0.3.0 failed 15 to 52% of the city here, and 4 to 7% above, where it measured for 20 s. So the city's figures of the two sections cannot be compared.
+
+The city at lower rates, its full shape, HTTP and C# were not run again.
