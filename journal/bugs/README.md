@@ -615,3 +615,4 @@ Up to 94 they are the bugs of 62b93f0, ranked within their kinds. Those from 100
 | [8502](8502-a-sleeper-pays-for-compressed-code.md) | A sleeper was charged for its code's compressed size | Fixed |
 | [8700](8700-a-restore-serves-an-erased-player.md) | A restored world served an erased player's data | Fixed |
 | [8701](8701-a-half-restored-world-serves-replicas.md) | A half-restored world answered reads of replicas, and streams | Fixed, but for a node that owns no shard |
+| [8402](8402-roll-calls-without-end.md) | Roll calls multiplied without end | Fixed |

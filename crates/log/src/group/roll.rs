@@ -152,12 +152,14 @@ impl Group {
     }
 
     /// A twin that an earlier reign began to enrol would otherwise come to light only in the next election, which it could hold up.
+    ///
+    /// A later reign's word is left out. This reign's enrolments could never outrank it, so each would draw it again without end.
     pub(super) fn on_later_roll(&mut self, cx: &mut Context, theirs: &Roll) {
-        let before = self.roll.clone();
-        if self.owner.is_some() {
-            self.merge_roll(cx, theirs);
-            self.strike_leavers_off_roll();
-        }
+        let Some(reign) = self.owner.as_ref().map(|owner| (self.shard, owner.term, 0)) else { return };
+        let (before, mut earlier) = (self.roll.clone(), theirs.clone());
+        earlier.retain(|_, holder| holder.enrolment.since < reign);
+        self.merge_roll(cx, &earlier);
+        self.strike_leavers_off_roll();
         if let Some(owner) = self.owner.as_mut().filter(|_| self.roll != before && !cx.has_heard_of_twin) {
             owner.edition += 1;
             self.call_roll(cx);
