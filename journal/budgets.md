@@ -39,3 +39,14 @@ A CPU without AVX2 would count 3% more, in other copying routines. So the budget
 | **Instructions in the `quick` build** | The four take 93 s side by side. |
 
 A count leaves out switches, the kernel, snapshots and the time lost to misses. Those still need timed runs.
+
+## The counts after the first rebuilds
+
+These have the handler's one state, rounds, wider sales, short records, the store of code and changed fields. Each of those has its own gain on its page.
+
+| Workload | Before | After | Aim |
+|---|---|---|---|
+| `world` | 22,676 | 20,588 | 17,500 |
+| `town` | 30,895 | 29,323 | 32,000 |
+| `market` | 46,006 | 40,012 | 34,000 |
+| `city` | 200,188 | 168,508 | |

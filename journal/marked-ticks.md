@@ -27,6 +27,19 @@ A backup from before the finish of that upgrade, restored after it, therefore gi
 
 **No wheel was built.** The alarms' queue and tree were under 2% of an idle tick's profile, while the misses of the cache on the object's two rows were 12%.
 
+## Result
+
+200,000 objects ticked every 4 s on four nodes, with no other load. Both builds were `quick` and ran side by side on an overloaded host, with their folders in memory. Each run measured 4 s, soon after the objects were loaded.
+
+| Tick | 0.3.0, µs; bytes | With marks | Aim |
+|---|---|---|---|
+| Changes nothing, three runs | 14.6, 14.9, 14.4; 154, 152, 151 | **28.6, 26.1, 23.4**; 201, 201, 35 | 1.5; none |
+| Changes a field, one run | 15.7; 242 | 16.1; 111 | 4 |
+
+**Ticks that change nothing became dearer here.** The likely cause is that their bytes used to start the machine's [beat](beat.md). With none, a node takes a step each millisecond, and every step logs, sends and syncs a mark for each shard.
+That was not profiled. Nor is it known why two runs sent 201 bytes; snapshots after the load would be about that much. In the simulator, a further idle tick adds under 10 bytes.
+The next step is to log a mark only with another record, an output, or after some tens of milliseconds, and to wake for slow repeating timers less often.
+
 ## Checks
 
 At each snapshot, the simulator rebuilds the ledger from the log and compares it with the owner's. A story kills owners among waiting ticks, and requires each tick to run once and in its period.
