@@ -50,3 +50,5 @@ These have the handler's one state, rounds, wider sales, short records, the stor
 | `town` | 30,895 | 29,323 | 32,000 |
 | `market` | 46,006 | 40,012 | 34,000 |
 | `city` | 200,188 | 168,508 | |
+
+The aims were set against earlier counts of 0.3.0, in which `town` took 54,000. Its count here was already under its aim, so that shows nothing about its answers for each core.
