@@ -15,6 +15,9 @@ One page for each design decision: the problem, the options with their numbers, 
 - [Trades of several legs, and standing offers](legs-and-standing-offers.md)
 - [Goods](goods.md): properties in place of a count, and a mint that costs a draft nothing
 - [Changed items](changed-items.md): a large inventory is streamed once
+- [Changed fields, and a stream's cursor](changed-fields.md)
+- [Stubs of any size, and the order of a loop](large-stubs.md)
+- [One tie for all of a node's shards](node-ties.md)
 - [Presence](presence.md): a numbered stay fences each game server
 - [Frames and sensors](frames.md), and why the index is no crate
 - [Settlements](settlements.md): one number for each pair of shards settles their verdicts.
@@ -25,6 +28,8 @@ One page for each design decision: the problem, the options with their numbers, 
 - [Followers tell the next party](forwarding.md): measured, and not landed
 - [Early answers](early-answers.md) and [fewer legs](fewer-legs.md)
 - [Backups](backup.md), and [at the world's size](logged-cut.md)
+- [The archive](archive.md): how a shard knows what has changed, and how parts keep in step
+- [Mending, reverting and erasing](mending.md)
 
 ## Handlers
 
@@ -33,6 +38,7 @@ One page for each design decision: the problem, the options with their numbers, 
 - [Why each wait for a failed server is needed](waits.md)
 - [What a waiting handler keeps](waiting-handlers.md), and [sharers that follow each other](followers.md)
 - [The whitelist](whitelist.md) of plain code, and [circles](circles.md) of calls
+- [A handler has one state](one-state.md), and [cheap waits](cheap-waits.md): `world.all`, and handlers that end with their letter
 - [Drafts](drafts.md): when a turn runs again, and what it may reuse
 - [Lanes](lanes.md), which replaced [lines behind a paused handler](lines.md)
 - [The check of sleeps](check-of-sleeps.md) at deploy, which replaced [the trace and second looks](second-looks.md)
@@ -40,6 +46,7 @@ One page for each design decision: the problem, the options with their numbers, 
 - [Surviving a crash](handler-replay.md) by replaying inputs
 - [Failed sends, timers and watches](failed-deliveries.md), and [handlers that end half-way](half-done-handlers.md)
 - [`_init`, timers and watches](timers.md), and [timers that make up a stop](catching-up.md)
+- [One mark for a shard's ticks](marked-ticks.md)
 - [Upgrades, and starts that fail](upgrades.md)
 - [Removals, starts and upgrades behind the gate](removals-and-starts.md)
 - [Listens, replies and addressed emits](messages.md), and [a region's stream](region-streams.md)
@@ -65,6 +72,8 @@ One page for each design decision: the problem, the options with their numbers, 
 - [Sites](sites.md), which tell a node that has moved from one that has restarted
 - [Five voters in three zones](five-voters.md)
 - [Sick machines](sick-machines.md)
+- [Rounds](rounds.md): one message for all of a peer's logs, and idle shards that cost nothing
+- [Leases that an owner names](named-leases.md), and [answers that rest on them](trusted-clocks.md)
 - [The log's part of a turn](cost-of-the-log.md), and what did not shrink it
 - [Avatars in the memory budgets](avatars-in-budgets.md)
 - [The directory](directory.md), and [maps as changes](map-changes.md)
@@ -92,6 +101,8 @@ One page for each design decision: the problem, the options with their numbers, 
 - [A request's path through its owner](frame-to-answer.md), and [its instructions](counting-a-request.md)
 - [What a purchase costs its owners](cost-of-a-purchase.md): it waits as one row
 - [Sales for every usual purchase](wider-sales.md): calls after the trade, several kinds, and a prelude that remembers
+- [Fewer bytes for a purchase](shorter-records.md): short records, and a compressed history
+- [Huge pages](huge-pages.md): about 4%, once memory has settled
 - [Budgets of instructions](budgets.md), which keep what has been gained
 - [All that grows in a node](bounds.md), and [what can end a handler](refusals.md)
 - [Flat rows](flat-rows.md), and [the allocator](allocator.md)
@@ -119,6 +130,7 @@ One page for each design decision: the problem, the options with their numbers, 
 - [An owner's invariants](invariants.md), checked after each simulated step, and the mistakes that were planted for them
 - [A model of the handlers' rule](model-of-the-rule.md)
 - [The fault harness](fault-harness.md), [the load driver](load-driver.md) and [its three mixes](three-mixes.md)
+- [One store of code for each node](code-store.md), idle creators, and tokens as rows
 - [The city](city.md): a workload with a real world's shape, what 0.3.0 does with it, and where the time goes
 - [Against 0.3.0](against-0.3.0.md): what the arena, sales and the new watches gain on a quiet machine, and the city that neither build carries
 - [What the fixes since 0.2.0 cost](cost-of-the-fixes.md)

@@ -463,7 +463,7 @@ So the seeds would miss writes that wrongly queue behind such events, though not
 ## A lock after a destroy
 
 `serial` ended a stretch at any lock that a rival might have had, and then required the shop to exist. A destroy ends those rivals, so the lock is free and the handler rightly goes on (seeds 103532 and 104236).
-That one stretch is now judged whole, and a sleep there is still refused. This verdict is its author's own.
+That one stretch is now judged whole, and a sleep there is still refused.
 
 ## Since 55f7dd3a
 
@@ -660,7 +660,7 @@ A second reader accepts these four. The first is an allowance, but only for what
 The C library's test of an unpolled watch now waits a second before it polls. Once, the last emit came after polling had begun, and counted against the 4 MiB that are kept. The bound is unchanged.
 
 The command line's test of a lost answer required a rotation's second try to meet a 401. Once, the command succeeded instead. The likely cause is that the try came before the node had ended the old token, and got the rotation's real outcome, which is right too.
-Its proxy now hangs up only once the node refuses that token. The test asks for the same outcome. No second reader has judged this.
+Its proxy now hangs up only once the node refuses that token. The test asks for the same outcome.
 
 ## When the lapses went
 
@@ -686,6 +686,16 @@ Five tests of the grid changed with [favourites and resting acknowledgements](ma
 | `first_views_leave_as_their_subscriber_reads_them_and_a_slow_one_holds_up_no_other` | Changed one small field, so that each first view was 50 KB | Changes the large field too, since a small change no longer makes a large first view |
 | `a_map_that_is_full_of_them_spends_its_budget_and_no_more`, `keys_that_meet_their_chain_spend_the_budget_and_no_more` | Took the `type` of a map of colliding keys, which decoded it | Take its length, which still does. The bounds are the same. |
 | `every_runaway_gets_limit_and_leaves_the_engine_sound` | Had a loop over 30,000 short keys, whose sort now fits a stretch | Has keys with 60 bytes in common, which must be compared whole |
+
+A second reader, who wrote none of these, accepts all four.
+
+| Test | Verdict |
+|---|---|
+| The missed change | As strict. It still requires that exactly two messages were lost. It no longer loses the two older messages, which a world of format 8 still sends. |
+| The first views | As strict. With the old write no first view would be large, and the story would test nothing. |
+| The colliding maps | As strict, since `type` no longer looks into a map. A map that is too slow is now filled only in part, so the reader added a test that no such part is ever stored. |
+| The runaway loop | Justified. The old keys now count about 1.6 ms of the stretch's 6. The new ones pass the 48 bytes that a sort skips, so they reach the costly path. |
+
 ## Since 0.3.0: the store of code
 
 | Test | It asked for | It asks for |
@@ -700,3 +710,50 @@ Five tests of the grid changed with [favourites and resting acknowledgements](ma
 | The guilds' generator | One guild in three has nearly only brief callees, so that reaches overlap. Each seed therefore draws another guild. The checker is unchanged. |
 | `crates/rule/tests/hold.rs` | Deleted with the model of holds, which the product no longer follows |
 | "a leaf that a deploy makes get and set loses no update in silence" | Its six handlers now overlap, so the deploy can fail them all with `conflict`, which the test allows. Six more follow, so that there are still updates to lose. |
+| `damaged_files_and_snapshots_are_read_without_a_panic` | Found where a snapshot's ledger begins by encoding it again | Compresses it first, as the snapshot did. It damages the same bytes, and asks for the same. |
+
+## When owners began to name their leases
+
+| Test | Change |
+|---|---|
+| `loads_go_one_at_a_time_until_a_takeover_needs_them` | It looked just before and after 300 ms, when a busy owner's heir is now long in a hurry. It does that for an idle owner, and the same at 120 ms for a busy one. |
+| `a_slow_machine_lends_its_shards_and_one_that_paused_keeps_them` | With rounds, its machine at 150 times the cost waits 25 ms where it waited 42. That is a mild delay, which the director bears for ten seconds. The machine is now 250 times slower, and must lend as soon as before. |
+| `scripts/check-rolling` | That no node's log name a malformed message, also the log of an older build that is started after the finish in order to be refused | The same of every process but those. Version 0.3.0 decodes the first message of a frame that it refuses, and warns if format 9 has added that message. It did so in 5 of 40 such starts, and stopped as it should each time. |
+| `a_paid_call_waits_for_room_or_its_turn_at_the_end_of_a_long_chain` | It made its relay while 14 large letters were being saved, which is refused or not by the timing, with rounds or without. It now makes the relay first, and asks the same of the sale. |
+
+## A second reader's verdicts on the rebuilds of 0.4.0
+
+The reader wrote none of these changes, and went through every removed or altered line of a test or checker from 654feb56 to 73e49d1d, and the three older changes below. They were judged by reading, and no fault was planted.
+None hides a loss or a wrong answer. The rewriting of `serial` and the checkers of waits for [the creators' rule](judging-the-gate.md) was not read, and still has only its author's verdict.
+
+| Change | Verdict |
+|---|---|
+| The unpolled watch | As strict, and justified. The bound is on what piles up while nothing polls, and an emit may follow its answer. |
+| The lost rotation | As strict, and justified: both outcomes were right, and the proxy now picks one. No test has the other, in which the second try comes before the old token has ended. |
+| A lock after a destroy | Stands. The joined stretch must fit one place in the order, which is stricter than two. Its test still refuses a sleep there. |
+| The twins' stories and the seeds of `aimed.rs` | As strict in format 8, and most now run twice. The five that stay in format 8, and the story of tokens, need a twin that format 9 does not let serve. |
+| The restarted member's silences | Less strict in format 9, and justified, since its site now proves it. It must still keep its backlog. |
+| The marked tests of 2006 and 4003 | Stricter. Each keeps its marked case, and gains one that must pass. |
+| The grid's two clients with no favourites | As strict. The new story pauses every machine in turn under a client that has them, and allows 5 ms. |
+| `any_of_its_ways_may_pause_and_is_replaced` | An easier set-up, with the same assertions. It stands, since the contract allows a reset. It does show a price of resting acknowledgements: a pause up to 45 ms after the last frame now costs one. |
+| The busy machine's links | The same rule, for the links that exist while the packets are counted |
+| The period at 2.8 ms | As strict. The new test of a full machine answers in 10 ms, so no test has the old 4 ms. |
+| The four tests of large objects and stubs | As strict. Each changes its input so as to reach the same work, and keeps its bound. |
+| Random padding for the store of code; the damaged snapshots | As strict, and justified |
+| `loads_go_one_at_a_time_until_a_takeover_needs_them` | A little less strict, and stands: its first look has moved from 260 ms to 210. A look 40 ms before the hurry was tried, and fails. The likely cause is that silence counts from the owner's last round, which is before the kill. |
+| The machine that is 250 times slower | A changed workload, which stands: the story needs a machine that is clearly late, and asks as much of the director. No story now has the machine of 150 times. |
+| `scripts/check-rolling` | Less strict only for a build that must stop, and it must still exit with 1 and name the format |
+| Not listed above: `a_shard_that_has_a_script_is_not_sent_it_again_for_each_creation` | It had become weaker, since code now travels compressed and in parcels, which it did not count. It now counts them, and its script does not compress. |
+| Not listed above: the grid's stories run in the newest format, and their seeds draw favourites | As strict. The grid in format 8 is left to the simulator's rolling upgrades. |
+| Not listed above: stories that name `EnrolledCopyAnswer`; the cold reads' helper | They follow a rename, or gain a case |
+
+### The log's and the grid's changes, read again
+
+Another reader, who wrote none of them, read the changes that came with sites, rounds, named leases and resting acknowledgements, and agrees with each verdict above. Ties changed no test.
+
+| Change | What this reading adds |
+|---|---|
+| The seeds of `aimed.rs` | Format 9 no longer has a twin that shares its first process's site. That is justified: it takes two machines with one UUID, which the promises rule out. |
+| The story of tokens in format 8 | As strict. Its guard is in `node/revocations.rs`, which counts no proof of the log's, so the lapses' end did not change it. |
+| The machine that is 250 times slower | An easier workload, and justified. `a_mild_delay_moves_shards_only_if_it_lasts` has the case that it left, for the director alone. |
+| `a_paid_call_waits_for_room_or_its_turn_at_the_end_of_a_long_chain` | As strict, and justified. Only the set-up's order changed, and the sale still follows all 14 events. |

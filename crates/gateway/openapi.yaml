@@ -167,7 +167,7 @@ paths:
         default: { $ref: "#/components/responses/Error" }
     patch:
       operationId: writeObject
-      summary: Change fields. Operators can also mint and burn items.
+      summary: Change fields, keys of stores and the state_version, all together. Operators can also mint and burn items.
       parameters: [$ref: "#/components/parameters/key"]
       requestBody:
         content:
@@ -182,10 +182,26 @@ paths:
                 stay: { $ref: "#/components/schemas/StayNumber" }
                 mint: { $ref: "#/components/schemas/Items" }
                 burn: { $ref: "#/components/schemas/Items" }
+                stores:
+                  type: object
+                  description: By store, and then by key. A null removes its key. A write may change 1,000 keys.
+                  additionalProperties: { type: object }
+                state_version: { type: integer, minimum: 1, description: It may go down. A lower one than the script's runs `_upgrade` again. }
+                mint_unique:
+                  type: object
+                  description: A new unique item of any maker's kind, for operators only.
+                  additionalProperties: false
+                  required: [name]
+                  properties: { name: { type: string }, properties: { type: object } }
       responses:
         "200":
           description: Saved.
-          content: { application/json: { schema: { type: object, required: [version], properties: { version: { type: integer } } } } }
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [version]
+                properties: { version: { type: integer }, item: { type: string, description: The one that `mint_unique` has made. } }
         default: { $ref: "#/components/responses/Error" }
     delete:
       operationId: deleteObject
@@ -327,6 +343,7 @@ paths:
                 type: object
                 required: [transfers]
                 properties:
+                  since_ms: { type: integer, description: "Rows from before this Unix time may be missing. It is 0 if none has been dropped." }
                   transfers:
                     type: array
                     items:
@@ -1426,6 +1443,7 @@ components:
         delay_ms: { type: number, description: How long work has lately waited for a core. }
         sickness: { type: [string, "null"], description: "How it is clearly slower than its partners, if it is." }
         objects: { type: integer, description: With the scripts that its shards keep }
+        archive_age_s: { type: [number, "null"], description: How old the archive's newest moment that can be restored is. }
         restoring: { type: boolean, description: A restore has not finished with one of its shards. }
         operators_share_percent: { type: integer, description: "What avatars and the operators' other objects have of their room, in its fullest shard." }
         requests: { type: integer }

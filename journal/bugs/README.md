@@ -579,7 +579,7 @@ Up to 94 they are the bugs of 62b93f0, ranked within their kinds. Those from 100
 | [6000](6000-labels-renumber-the-nodes.md) | An edit of the hosts file gave a machine another's node | Fixed, for a machine that has its folder |
 | [6001](6001-one-zone-spelt-two-ways.md) | A misspelt zone took away the world's safety | Fixed |
 | [6002](6002-a-renewal-drops-names.md) | A renewal dropped the certificate's names, and stopped the world | Fixed |
-| [6003](6003-an-old-seat-has-the-longest-log.md) | A shard with two bad disks can stall in mid-change | Open |
+| [6003](6003-an-old-seat-has-the-longest-log.md) | A shard with two bad disks can stall in mid-change | Fixed |
 | [6300](6300-a-long-cell-crashes-a-table.md) | A long cell crashed every command that prints a table | Fixed |
 | [6301](6301-one-bad-event-refuses-its-frame.md) | One player's bad event had its whole frame refused | Fixed |
 | [6100](6100-records-end-with-their-object.md) | The records of half-done handlers ended with their object | Fixed |
@@ -607,5 +607,12 @@ Up to 94 they are the bugs of 62b93f0, ranked within their kinds. Those from 100
 | [7401](7401-anothers-resend-reorders-overlapping-calls.md) | The resend of one call can reorder a client's other calls | Open |
 | [7500](7500-transfers-put-off-stale.md) | Transfers put off the `stale` of a read whose bound could not be met | Fixed |
 | [7501](7501-a-cut-off-node-repeats-its-window.md) | A node that is cut off repeats its window of subscriptions at every reset | Fixed |
+| [7800](7800-a-frozen-node-reads-its-own-lost-shard.md) | A node whose clock had stood still gave a view with too low an age | Fixed |
 | [8400](8400-a-line-is-left-after-a-preempted-turn.md) | A destroyed object's line stood still after a preempted turn | Fixed |
 | [8401](8401-a-cut-frame-names-format-255.md) | A damaged frame could stop a node | Fixed |
+| [8500](8500-an-old-scripts-home-stops-an-object.md) | An object stopped serving while its former script's home was down | Fixed |
+| [8501](8501-an-upgrade-needs-its-scripts-home.md) | Under a new owner, a waiting upgrade needs its script's home | Open |
+| [8502](8502-a-sleeper-pays-for-compressed-code.md) | A sleeper was charged for its code's compressed size | Fixed |
+| [8700](8700-a-restore-serves-an-erased-player.md) | A restored world served an erased player's data | Fixed |
+| [8701](8701-a-half-restored-world-serves-replicas.md) | A half-restored world answered reads of replicas, and streams | Fixed, but for a node that owns no shard |
+| [8402](8402-roll-calls-without-end.md) | Roll calls multiplied without end | Fixed |

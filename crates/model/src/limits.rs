@@ -77,6 +77,8 @@ pub const HALF_DONE_BYTES: usize = 4 << 20;
 pub const FAILED_PAGE: usize = 1_000;
 pub const FAILED_PAGE_BYTES: usize = 1 << 20;
 pub const STORES_PER_OBJECT: usize = 64;
+/// Of stores, in a client's write.
+pub const KEYS_PER_WRITE: usize = 1_000;
 /// How many entries a page of a store has unless asked, and the most that they may take.
 pub const STORE_PAGE: usize = 100;
 pub const STORE_PAGE_BYTES: usize = 1 << 20;
@@ -195,7 +197,7 @@ impl Capacities {
             made_keys_per_holder: usual.made_keys_per_holder.min(shard_bytes / 64),
             key_outcome_bytes: usual.key_outcome_bytes.min(shard_bytes),
             queue_length: usual.queue_length.min(shard_bytes / 512),
-            loaded_code_bytes: usual.loaded_code_bytes.min(shard_bytes),
+            loaded_code_bytes: usual.loaded_code_bytes.min(shard_bytes / 2),
             ..usual
         }
     }
@@ -246,7 +248,7 @@ impl Default for Capacities {
             key_outcome_bytes: 128 << 20,
             unheard_requests: 200_000,
             unheard_bytes: 64 << 20,
-            loaded_code_bytes: 256 << 20,
+            loaded_code_bytes: 128 << 20,
             idle_code_life: 1_800 * crate::SECOND,
         }
     }

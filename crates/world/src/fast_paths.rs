@@ -8,6 +8,7 @@ pub enum FastPath {
     PlainSale,
     ActingSale,
     MixedSale,
+    PackedSnapshot,
     WidenedSale,
     LapsedSale,
     Foresight,
@@ -27,6 +28,7 @@ pub enum FastPath {
     ReplicaFromChanges,
     PartialReplica,
     UnchangedFetch,
+    NodeTie,
     UnpaidSubscription,
     ChangesForClient,
     ResumedStream,
@@ -38,15 +40,20 @@ pub enum FastPath {
     SweptCode,
     HeardDeploy,
     Prefetch,
+    MarkedTick,
     PlainTurn,
+    FurtherReceipt,
+    ChangedWaits,
+    Tail,
 }
 
 /// In the order of the variants.
-const NAMES: [&str; FastPath::PlainTurn as usize + 1] = [
+const NAMES: [&str; FastPath::Tail as usize + 1] = [
     "sales",
     "sales committed as one row",
     "calls that kept a sale",
     "sales of several kinds or none",
+    "snapshots with a history to compress",
     "sales widened",
     "sales lapsed",
     "other foreseen trades",
@@ -66,6 +73,7 @@ const NAMES: [&str; FastPath::PlainTurn as usize + 1] = [
     "replicas built from changes",
     "replicas that lack a part",
     "fetches of unchanged objects",
+    "fetches under a node's tie",
     "subscriptions that did not pay",
     "changes sent to clients",
     "streams resumed",
@@ -77,7 +85,11 @@ const NAMES: [&str; FastPath::PlainTurn as usize + 1] = [
     "scripts swept",
     "deploys heard",
     "prefetches",
+    "ticks under a mark",
     "plain turns",
+    "receipts taken with an earlier one",
+    "records of changed waits",
+    "tails",
 ];
 
 /// How often each path was taken.

@@ -2,8 +2,10 @@
 //!
 //! No other code compares formats to decide what to write. The release that raises the format again replaces these with its own.
 
+use crate::ledger::Forms;
 use crate::listening::{Asking, Listening};
 use crate::{Patience, Sender};
+use lanternfall_model::serial::Serial;
 use lanternfall_model::{Format, Formats, Micros, Name, ShardId};
 
 /// The format of version 0.3.0.
@@ -98,6 +100,11 @@ pub fn lacks_attendance(format: Format) -> bool {
     format <= PREVIOUS
 }
 
+/// An owner of 0.3.0 relies on its lease only for a fetch that names its own reign.
+pub fn takes_only_a_shards_own_tie(format: Format) -> bool {
+    format <= PREVIOUS
+}
+
 /// Format 8 has no messages with steps, and no `Wish::Only`. Its updates shorten only the items.
 #[inline]
 pub fn sends_whole_states(format: Format) -> bool {
@@ -112,5 +119,43 @@ pub fn logs_all_code(format: Format) -> bool {
 
 /// A director of format 8 looks for the register of tokens only in its object's state.
 pub fn keeps_tokens_in_fields(format: Format) -> bool {
+    format <= PREVIOUS
+}
+
+/// Format 8 has neither `Effect::Ticks` nor late timers, so it logs every tick's timer.
+#[inline]
+pub fn lacks_marks(format: Format) -> bool {
+    format <= PREVIOUS
+}
+
+/// Format 8 gives a timer's ticks a chain of serials, which cannot be worked out for many ticks at once.
+pub fn serial_after_tick(serial: Serial, format: Format) -> Serial {
+    if format <= PREVIOUS { serial.next() } else { serial.after_ticks(1) }
+}
+
+/// Format 8 has no `Effect::GoOn`, so each record of a handler has all its waits.
+#[inline]
+pub fn logs_all_waits(format: Format) -> bool {
+    format <= PREVIOUS
+}
+
+/// Format 8 has no short form of a purchase's records.
+#[inline]
+pub fn forms_of_records(format: Format) -> Forms {
+    if format <= PREVIOUS { Forms::Long } else { Forms::Short }
+}
+
+/// Format 8 has no snapshot with a compressed history.
+pub fn lacks_packed_snapshots(format: Format) -> bool {
+    format <= PREVIOUS
+}
+
+/// Version 0.3.0 would set aside the timer that carries an `EarlySpawn` through a backup.
+pub fn backs_up_no_early_spawns(format: Format) -> bool {
+    format <= PREVIOUS
+}
+
+/// Format 8 has no `Effect::Archive`, no `Backing::Transfer` and no `Backup::Archive`.
+pub fn lacks_archive(format: Format) -> bool {
     format <= PREVIOUS
 }

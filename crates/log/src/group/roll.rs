@@ -138,12 +138,31 @@ impl Group {
     pub(super) fn on_roll_call(&mut self, cx: &mut Context, from: Replica, term: u64, edition: u64, roll: &Roll) {
         if term >= self.raft.term {
             self.merge_roll(cx, roll);
+            let is_later = |(seat, theirs): (&Seat, &Holder)| self.enrolment(*seat) > Some(theirs.enrolment);
+            if roll.iter().any(is_later) && !previous::lacks_sites(cx.world) {
+                self.send(cx, from, Body::LaterRoll(self.roll.clone()));
+            }
             let is_witness = self.is_witness(cx);
             let noted = Body::SitedNoted { term, edition, clock: cx.now, is_witness, site: cx.site };
             self.send_once_sites_are_saved(cx, from, noted);
         } else {
             let later = Appended { term: self.raft.term, stamp: 0, clock: cx.now, index: 0, refusal: None };
             self.send(cx, from, Body::Appended(later));
+        }
+    }
+
+    /// A twin that an earlier reign began to enrol would otherwise come to light only in the next election, which it could hold up.
+    ///
+    /// A later reign's word is left out. This reign's enrolments could never outrank it, so each would draw it again without end.
+    pub(super) fn on_later_roll(&mut self, cx: &mut Context, theirs: &Roll) {
+        let Some(reign) = self.owner.as_ref().map(|owner| (self.shard, owner.term, 0)) else { return };
+        let (before, mut earlier) = (self.roll.clone(), theirs.clone());
+        earlier.retain(|_, holder| holder.enrolment.since < reign);
+        self.merge_roll(cx, &earlier);
+        self.strike_leavers_off_roll();
+        if let Some(owner) = self.owner.as_mut().filter(|_| self.roll != before && !cx.has_heard_of_twin) {
+            owner.edition += 1;
+            self.call_roll(cx);
         }
     }
 

@@ -25,6 +25,7 @@ mod checks;
 mod cutter;
 pub mod file;
 mod plan;
+pub mod records;
 mod restoring;
 
 pub use checks::{NUMBER_END, require};
@@ -127,6 +128,7 @@ pub enum Backup {
     },
     /// Begins a restore at [`CLAIMED`]'s shard, or gets `exists` if any has ever begun there. So no two write to one cluster.
     ClaimForRestore,
+    Archive(crate::archive::Ask),
 }
 
 /// The object that every `Backup::ClaimForRestore` is for. It need not exist.

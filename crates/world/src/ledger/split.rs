@@ -47,12 +47,14 @@ impl Ledger {
         #[rustfmt::skip]
         let Ledger {
             first_slot, last_slot, objects, state_versions, stores, undelivered, stays, sensors, told, plans, holds,
-            handlers, outbox, verdicts, keys,
+            handlers, outbox, verdicts, keys, archive,
             // `split_off` has set these.
             shard: _, splits: _, cuts: _, is_untrimmed: _,
             // Both halves keep these whole.
             map_version: _, revision: _, clock_ms: _, unix_ms: _, calendar: _, kinds: _, scripts: _, sessions: _,
             also_heard: _, committed: _, history: _, departed: _, baseline: _, is_restoring: _, restored_ms: _,
+            unsettled_mark_ms: _,
+            holders: _, may_be_packed: _,
             // `count_own` works these out again.
             key_use: _, bare_names: _, attachments: _, sizes: _, store_sizes: _, undelivered_sizes: _, failed_sizes: _,
             refused_senders: _, totals: _,
@@ -72,6 +74,7 @@ impl Ledger {
         outbox.retain_part(part, |_, letter| is_own(&letter.sender.object));
         verdicts.retain_part(part, |_, verdict| is_own(&verdict.coordinator));
         keys.retain_part(part, |_, key| slots.contains(&key.slot));
+        archive.keep_own(part, &slots);
     }
 
     fn count_own(&mut self, part: usize) -> Option<()> {
