@@ -188,6 +188,58 @@ for title, credit in { ["one turn"] = "", ["one letter"] = "pay('db:cell')", ["a
     end)
 end
 
+for title, credit in { ["one turn"] = "", ["one letter"] = "pay('db:cell')", ["a reach"] = "pay('db:cell'); pay('c1:cell-5')" } do
+    test(`an audit that resets the number that it has read sees no effect of a later handler of {title}`, function()
+        open(
+            `function m.credit(self) self.state.dues += 1; {credit} end\n`
+                .. `function m.audit(self) local dues = self.state.dues; self.state.dues = 0; pay("slow:cell"); pay("slow:cell"); `
+                .. `local paid = world.call("{cell(2)}", "get"); pay("db:cell"); return paid - dues end`,
+            { dues = 1 }
+        )
+        sim.send(cell(2), "visit")
+        local busy = start("credit")
+        sim.wait(busy)
+        sim.send(cell(2), "visit")
+        local audit = start("audit")
+        sim.advance(250)
+        sim.wait(start("credit"))
+        sim.send(cell(2), "visit")
+        expect(sim.wait(audit), 0)
+    end)
+end
+
+test("a later reach changes nothing that an audit has only read, or its first letter could carry the news", function()
+    open(
+        `function m.credit(self) self.state.dues += 1; pay("db:cell"); pay("c1:cell-5") end\n`
+            .. `function m.audit(self) local dues = self.state.dues; pay("slow:cell"); pay("slow:cell"); `
+            .. `local paid = world.read("{cell(2)}", \{ fresh = true }).state.n; pay("c3:cell-3"); return paid - dues end`,
+        { dues = 0 }
+    )
+    local audit = start("audit")
+    sim.advance(100)
+    local credit = start("credit")
+    while n_of("db:cell") == 0 do
+        sim.advance(20)
+    end
+    sim.send(cell(2), "visit")
+    expect(sim.wait(audit), 0)
+    sim.wait(credit)
+end)
+
+test("one client's events draw their tickets in its order, though their knocks take different times", function()
+    open(
+        [[function m.go(self, event)
+            self.state.n += 1
+            local ticket = self.state.n
+            pay(event.args[1])
+            pay(event.args[2])
+            return ticket
+        end]],
+        { n = 0 }
+    )
+    expect(crowd("go"), up_to(N))
+end)
+
 test("a leaf that reads waits for every reach", function()
     open([[function m.move() pay("slow:cell"); pay("db:cell"); pay("c1:cell-1") end
         function m.ask() return world.call("c2:cell-2", "peek") end]])

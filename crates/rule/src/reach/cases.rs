@@ -4,7 +4,7 @@ use super::mistake::Mistake::{self, *};
 use super::program::Op::{self, *};
 use super::program::Part::{Clock, Items, P, Q};
 use super::program::Target::{self, Hidden, Named, Route};
-use super::program::{A, B, C, D, Scenario};
+use super::program::{A, B, C, Cue, D, Reaction, Scenario};
 
 pub struct Case {
     pub name: &'static str,
@@ -61,7 +61,10 @@ fn with_deploy(old: usize, new: usize, scenario: Scenario) -> Scenario {
 
 /// With its mistake, each has a wrong order, a hang or a needless `conflict`.
 pub fn faults() -> Vec<Case> {
-    [walks(), letters(), questions(), passers(), fetches(), failovers(), hangs()].into_iter().flatten().collect()
+    [walks(), letters(), questions(), passers(), premises(), fetches(), failovers(), hangs()]
+        .into_iter()
+        .flatten()
+        .collect()
 }
 
 fn walks() -> Vec<Case> {
@@ -190,13 +193,30 @@ fn passers() -> Vec<Case> {
         case(
             "a passer would see what a younger handler has done",
             PasserIgnoresEndedHandlers,
-            trio(&[&[Set(P), Write(TO_B), Get(Items), Write(TO_B)], &[Get(P), Set(Q)], &[Get(Q), Set(Items)]]),
+            trio(&[&[Set(Items), Write(TO_B), Get(P), Write(TO_B)], &[Get(Items), Set(Q)], &[Get(Q), Set(P)]]),
         ),
         case(
             "a callee views its caller, which writes that back",
             CalleesViewIsNoUse,
             rivals(&[&[Call(TO_B, 2), Set(P)], BUMP, &[View(TO_A), Write(TO_C)]]),
         ),
+    ]
+}
+
+/// An audit uses the dues, and later asks `C` what it has paid. `C` pays once it has news of the second handler's credit.
+fn premises() -> Vec<Case> {
+    let audit = |uses: &[Op], credit: &[Op], cue| Scenario {
+        reaction: Some(Reaction { cue, at: C }),
+        ..rivals(&[&[uses, &[Write(TO_B), View(TO_C), Write(TO_B)]].concat(), credit])
+    };
+    let long_credit = [Add(P), Write(TO_D), Write(TO_D)];
+    vec![
+        case("an audit reads the dues", NoPremises, audit(GET, COUNT, Cue::Answer)),
+        case("an audit resets the dues", ChangedPartsAreNoPremises, audit(BUMP, COUNT, Cue::Answer)),
+        case("a credit has one letter", ChangedPartsAreNoPremises, audit(BUMP, &[Add(P), Write(TO_D)], Cue::Answer)),
+        case("a credit has a reach", ChangedPartsAreNoPremises, audit(BUMP, &long_credit, Cue::Answer)),
+        case("a credit is seen half done", ReadPremisesMayChange, audit(GET, &long_credit, Cue::FirstTurn)),
+        case("an audit through a failover", PremisesAreNotLogged, with_failover(audit(BUMP, COUNT, Cue::Answer))),
     ]
 }
 
@@ -257,13 +277,14 @@ fn purses() -> Scenario {
 
 fn hangs() -> Vec<Case> {
     let programs: [&[Op]; 4] = [
-        &[Write(TO_C), Set(P), Call(TO_B, 2), Set(Q)],
-        &[Write(TO_D), Set(P), Call(TO_A, 3), Set(Q)],
-        &[Write(TO_C), Set(P)],
-        &[Write(TO_D), Set(P)],
+        &[Write(TO_C), Set(Items), Call(TO_B, 2), Set(Q)],
+        &[Write(TO_D), Set(Items), Call(TO_A, 3), Set(Q)],
+        &[Write(TO_C), Set(Items)],
+        &[Write(TO_D), Set(Items)],
     ];
     vec![
         case("two purses pay each other", NoTracers, purses()),
+        case("two purses pay each other", KnockersHold, purses()),
         case("two callees each wait for an older handler", CalleesWaitInRank, crossing()),
         case("a reach grows back around a callee", OnlyTheFirstReachIsLogged, {
             Scenario { failovers: 2, ..neighbours(&programs) }
@@ -283,7 +304,10 @@ pub fn served_deadlocks() -> Vec<Case> {
     let barred: [&[Op]; 4] = [&holder(TO_B), &holder(TO_A), &[Get(P), Set(Q)], &[Add(Q), Sleep]];
     vec![
         case("two purses pay each other", NoKnocks, purses()),
-        case("two purses pay each other", KnockersHold, purses()),
+        case("two purses pay each other", KnocksIgnoreIntents, purses()),
+        case("two purses count, pay each other and write", KnocksIgnorePremises, {
+            neighbours(&[&[Add(P), Call(TO_B, 2), Write(TO_C)], &[Add(P), Call(TO_A, 2), Write(TO_D)], BUMP])
+        }),
         case("two purses sweep into each other", NoOnePasses, neighbours(&[&sweep(TO_B), &sweep(TO_A), BUMP])),
         case(
             "a reader and a holder call each other",
@@ -303,6 +327,9 @@ pub fn crowds() -> Vec<Case> {
     let deposits = |callees: &[&[Op]]| apart(&[Call(TO_B, 2)], &[Call(TO_C, 2)], callees);
     vec![
         case("two writes", Faithful, apart(&[Write(TO_B), Write(TO_D)], &[Write(TO_C), Write(TO_D)], &[])),
+        case("a ticket and two writes", PremisesKeepAllOut, {
+            apart(&[Set(P), Write(TO_B), Write(TO_D)], &[Set(P), Write(TO_C), Write(TO_D)], &[])
+        }),
         case("a call, and then a common bank", Faithful, {
             apart(&[Call(TO_B, 2), Call(Route, 2)], &[Call(TO_C, 2), Call(Route, 2)], &[BUMP])
         }),

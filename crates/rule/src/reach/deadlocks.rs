@@ -5,7 +5,7 @@
 use super::Setting;
 use super::mistake::Mistake::*;
 use super::ruling::{Reason, Wait};
-use super::state::{Beginning, Id, News, Stage, World};
+use super::state::{Beginning, Id, News, World};
 use std::collections::BTreeMap;
 
 /// The cycle whose least member is `first`.
@@ -26,19 +26,26 @@ impl World {
         cycles.flat_map(|cycle| self.part(setting, &cycle, waits)).collect()
     }
 
+    /// A knock takes the intent of a draft that waits at its own object, with no need for a cycle.
+    pub fn take_yielded_intents(&self, waits: &BTreeMap<Id, Wait>) -> Vec<World> {
+        let keepers = waits.values().filter(|wait| wait.reason == Reason::Knock).map(|wait| wait.on);
+        let yields =
+            |id: &Id| self.handlers[id].intent.is_some() && waits.get(id).is_some_and(|it| it.reason != Reason::Knock);
+        keepers.filter(yields).map(|id| self.after(|world| world.handler_mut(id).intent = None)).collect()
+    }
+
     /// Every way to apply the first remedy that suits a member of the cycle.
     fn part(&self, setting: Setting, cycle: &[Id], waits: &BTreeMap<Id, Wait>) -> Vec<World> {
         let is_letter = |id: Id| !self.handlers[&id].bounds.is_empty();
         let is_awaited = |id: Id| cycle.iter().any(|it| waits[it].on == id && waits[it].reason == Reason::Letter);
         let is_barred = |id: Id| matches!(waits[&id].reason, Reason::Bar(_)) && !setting.has(BarsHoldInDeadlocks);
-        // Letting go frees a knocker's reach, but not its place in a lane, nor the caller that waits for it.
+        // Letting go frees a knocker's rank or intent, but not its place in a lane, nor the caller that waits for it.
         let is_in_the_way = |id: Id| {
             let meets_reach = |wait: &Wait| wait.on == id && matches!(wait.reason, Reason::Reach(_) | Reason::Knock);
             cycle.iter().any(|it| meets_reach(&waits[it])) || setting.has(AnyKnockerLetsGo)
         };
-        let is_knocking = |id: Id| {
-            matches!(self.handlers[&id].stage, Stage::Knocking(_)) && is_in_the_way(id) && !setting.has(KnockersHold)
-        };
+        let is_knocking =
+            |id: Id| self.handlers[&id].awaited_knock().is_some() && is_in_the_way(id) && !setting.has(KnockersHold);
         let is_readers = |id: Id| self.reader_waiting_for(id).is_some() && !setting.has(ReadersAreNotPreferred);
         let is_refusable = |id: Id| is_letter(id) && self.has_done_nothing(id);
         // A callee that has slept must wait for a new rank, and cannot be undone.

@@ -24,6 +24,8 @@ impl World {
         let handler = self.handler_mut(id);
         handler.stage = Stage::Draft;
         handler.ahead = Found::default();
+        handler.premises = Reach::NOTHING;
+        handler.intent = None;
         handler.answers = Answers::default();
         handler.fetched = [None; OBJECTS];
         handler.ignores_bars = false;
@@ -114,6 +116,9 @@ impl World {
             handler.fetched = [None; OBJECTS];
             if setting.has(OnlyTheFirstReachIsLogged) {
                 handler.ahead = handler.first_ahead;
+            }
+            if setting.has(PremisesAreNotLogged) {
+                handler.premises = Reach::NOTHING;
             }
             if setting.has(LettersReachIsNotLogged) {
                 handler.letters.iter_mut().for_each(|letter| letter.found.reach = Reach::NOTHING);

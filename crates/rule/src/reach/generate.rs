@@ -116,5 +116,6 @@ pub fn generate(seed: u64) -> Scenario {
         failovers: u8::from(rng.u8(..4) == 0),
         has_guesses: rng.u8(..3) == 0,
         cut_off: None,
+        reaction: None,
     }
 }

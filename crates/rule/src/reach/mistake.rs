@@ -50,6 +50,13 @@ pub enum Mistake {
     CalleesViewIsNoUse,
     CallBackIsNoUse,
 
+    // Premises.
+    NoPremises,
+    ChangedPartsAreNoPremises,
+    ReadPremisesMayChange,
+    PremisesKeepAllOut,
+    PremisesAreNotLogged,
+
     // Fairness.
     NoBars,
     BarsIgnoreTheCodeAhead,
@@ -72,6 +79,8 @@ pub enum Mistake {
     NoTracers,
     NoKnocks,
     KnockersHold,
+    KnocksIgnoreIntents,
+    KnocksIgnorePremises,
     AnyKnockerLetsGo,
     ReadersAreNotPreferred,
     BarsHoldInDeadlocks,

@@ -63,9 +63,14 @@ impl Order {
         earlier.extend(Vec::from_iter(self.pairs.iter().filter(|it| earlier.contains(&it.1)).map(|it| it.0)));
         let later = Vec::from_iter(self.pairs.iter().filter(|it| it.0 == new.by).map(|it| it.1).chain([new.by]));
         self.pairs.extend(earlier.iter().flat_map(|first| later.iter().map(|second| (*first, *second))));
+        self.remember(new);
+        !earlier.contains(&new.by)
+    }
+
+    /// Later uses that clash with this one come after it.
+    pub fn remember(&mut self, new: Use) {
         if let Err(at) = self.uses.binary_search(&new) {
             self.uses.insert(at, new);
         }
-        !earlier.contains(&new.by)
     }
 }

@@ -114,6 +114,21 @@ pub struct Scenario {
     pub has_guesses: bool,
     /// An object that answers nothing.
     pub cut_off: Option<Object>,
+    pub reaction: Option<Reaction>,
+}
+
+/// An outsider that acts on news of the last event. The judge counts what it does as that event's work.
+#[derive(Clone, Copy, Debug)]
+pub struct Reaction {
+    pub cue: Cue,
+    /// It sets this object's `P`.
+    pub at: Object,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Cue {
+    FirstTurn,
+    Answer,
 }
 
 impl Scenario {
@@ -128,6 +143,7 @@ impl Scenario {
             failovers: 0,
             has_guesses: false,
             cut_off: None,
+            reaction: None,
         }
     }
 

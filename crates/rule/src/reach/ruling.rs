@@ -1,4 +1,4 @@
-//! Decides what becomes of a handler's next turn (clauses 3 to 10).
+//! Decides what becomes of a handler's next turn (clauses 3 to 10, and 12).
 
 use super::Setting;
 use super::mistake::Mistake::*;
@@ -61,7 +61,7 @@ impl World {
             return waits(earlier, Reason::Lane);
         }
         let turn = self.next_turn(setting, handler);
-        if let Stage::Knocking(to) = handler.stage {
+        if let Some(to) = handler.awaited_knock() {
             return self.rule_on_knock(setting, to, &turn);
         }
         if let Some(ruling) = self.check_bounds(setting, handler, &turn).or_else(|| self.fetch(setting, handler, &turn))
@@ -153,7 +153,16 @@ impl World {
             && (self.older_than(handler).any(Handler::is_deep) || setting.has(CalleesNeverWaitInRank));
         let ahead = if needs_all { claim.ahead.reach } else { Reach::NOTHING };
         let wanted = used | claim.reach_of_letters() | ahead;
-        let keeps_out = |older: &&Handler| keeps_out(setting, older, used | ahead, claim);
+        // A light handler's later turn is not compared again, and a callee may not wait to end either.
+        let ends = turn.ending != Ending::Waits || claim.is_light || needs_all || setting.has(PremisesKeepAllOut);
+        let to_end = match (ends, is_first) {
+            (true, true) => claim.premises | claim.ahead.reach,
+            (true, false) if !handler.is_light => claim.premises,
+            _ => Reach::NOTHING,
+        };
+        let keeps_out = |older: &&Handler| {
+            keeps_out(setting, older, used | ahead, claim) || relies_on(setting, older, used, to_end)
+        };
         if let Some(older) = self.older_than(handler).find(keeps_out) {
             return Some(Wait { on: older.id(), reason: Reason::Reach(wanted) });
         }
@@ -179,11 +188,15 @@ impl World {
         (is_clear && (is_reader || !turn.has_looked())) || (is_reader && setting.has(EveryReaderPasses))
     }
 
-    /// The target answers once no handler there has reserved a part against the callee.
+    /// The target answers once no handler there keeps a part, or intends to, against the callee.
     fn rule_on_knock(&self, setting: Setting, to: Object, turn: &Turn) -> Ruling {
         let Some(&(_, _, name)) = turn.posts.first() else { return Ruling::IsAdmitted };
         let parts = parts_of(setting, self.newest(setting, name));
-        let rival = self.ranked_at(to).find(|it| it.reach().own().clashes_with(parts));
+        let premises = |it: &Handler| if setting.has(KnocksIgnorePremises) { Reach::NOTHING } else { it.premises };
+        let rival = self.ranked_at(to).find(|it| (it.reach().own() | premises(it)).clashes_with(parts));
+        let intends = |it: &&Handler| it.object() == to && it.intent.is_some_and(|it| it.kept.clashes_with(parts));
+        let rival =
+            rival.or_else(|| self.handlers.values().find(intends).filter(|_| !setting.has(KnocksIgnoreIntents)));
         rival.map_or(Ruling::IsAdmitted, |rival| waits(rival.id(), Reason::Knock))
     }
 }
@@ -224,11 +237,25 @@ fn keeps_out(setting: Setting, older: &Handler, used: Reach, claim: &Claim) -> b
     (used | theirs).clashes_with(ahead) || older.letters.iter().any(meets)
 }
 
-/// A first turn that could not start again, and keeps more than counts, asks before it posts its letter (clause 10).
+/// Whether an older handler's premises keep out a turn with these uses, or the end of a handler that has used `to_end`
+/// (clause 12).
+fn relies_on(setting: Setting, older: &Handler, used: Reach, to_end: Reach) -> bool {
+    let premises = match setting.mistake {
+        NoPremises => Reach::NOTHING,
+        ChangedPartsAreNoPremises => older.premises.pure_reads(),
+        _ => older.premises,
+    };
+    premises.clashes_with(to_end) || (premises.pure_reads().clashes_with(used) && !setting.has(ReadPremisesMayChange))
+}
+
+/// A first turn that could not start again, and keeps premises or more than counts, asks before it posts its letter (clause 10).
 fn knock_for(setting: Setting, handler: &Handler, turn: &Turn, claim: &Claim) -> Option<Object> {
     let [Letter { to, found, .. }] = claim.letters[..] else { return None };
-    let keeps_parts = !claim.ahead.reach.own().without_counts().is_empty() || found.reach == Reach::EVERYTHING;
+    let has_premises = !claim.is_light && !claim.premises.is_empty() && !setting.has(KnocksIgnorePremises);
+    let keeps_parts =
+        has_premises || !claim.ahead.reach.own().without_counts().is_empty() || found.reach == Reach::EVERYTHING;
     let is_outside = handler.caller_at(to).is_none() && handler.caller_at(handler.object()).is_none();
-    let is_first = handler.stage == Stage::Draft && handler.beginning != Beginning::AfterSleep;
+    let is_first =
+        handler.stage == Stage::Draft && handler.beginning != Beginning::AfterSleep && handler.intent.is_none();
     (is_first && is_outside && keeps_parts && !turn.is_readers(handler) && !setting.has(NoKnocks)).then_some(to)
 }

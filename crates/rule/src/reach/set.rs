@@ -80,6 +80,16 @@ impl Reach {
         self.only(!place.bit())
     }
 
+    /// Its uses of the object's state.
+    pub fn of_state(self) -> Reach {
+        self.only(Place::Own(Part::P).bit() | Place::Own(Part::Q).bit() | Place::Own(Part::Route).bit())
+    }
+
+    /// Its reads of the places that it does not change or count.
+    pub fn pure_reads(self) -> Reach {
+        Reach { reads: self.reads & !(self.counts | self.changes), ..Reach::NOTHING }
+    }
+
     pub fn without_counts(self) -> Reach {
         Reach { counts: 0, ..self }
     }

@@ -18,12 +18,20 @@ pub fn id_of_event(event: usize) -> Id {
 pub enum Stage {
     /// It has no rank, and its first turn can run again.
     Draft,
-    /// It has a rank, and its first turn will stand once this object has answered.
+    /// It would keep everything. It has a rank, and its first turn will stand once this object has answered.
     Knocking(Object),
     /// That object has answered.
     Admitted,
     /// A turn has stood.
     Open,
+}
+
+/// What a draft that knocks for less than everything would keep. Only knocks wait for it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Intent {
+    pub kept: Reach,
+    /// The object that has yet to answer its knock.
+    pub awaits: Option<Object>,
 }
 
 /// A letter that is out, as its sender knows it.
@@ -78,6 +86,9 @@ pub struct Handler {
     pub ahead: Found,
     /// The same after its first turn.
     pub first_ahead: Found,
+    /// What it has used of its object's state, unless it is light.
+    pub premises: Reach,
+    pub intent: Option<Intent>,
     pub letters: Vec<Letter>,
     pub has_failed_letter: bool,
     /// Whether clause 9 covers it.
@@ -128,6 +139,8 @@ pub struct World {
     pub order: Order,
     /// A second judge, of whether a call back is whole even beside its own caller.
     pub order_of_calls_back: Order,
+    /// The stretch whose news the scenario's outsider has, and has yet to act on.
+    pub cue: Option<Stretch>,
     pub is_deployed: bool,
     /// The objects for which someone else has changed a route.
     pub is_rerouted: [bool; OBJECTS],
@@ -149,6 +162,8 @@ impl Handler {
             is_call_back: false,
             ahead: Found::default(),
             first_ahead: Found::default(),
+            premises: Reach::NOTHING,
+            intent: None,
             letters: Vec::new(),
             has_failed_letter: false,
             is_light: false,
@@ -170,6 +185,11 @@ impl Handler {
     /// The handler that has called it from this object and still waits, if any has.
     pub fn caller_at(&self, object: Object) -> Option<Id> {
         self.callers.iter().find(|it| it.object == object).map(|it| it.handler)
+    }
+
+    /// The object that has yet to answer its knock.
+    pub fn awaited_knock(&self) -> Option<Object> {
+        if let Stage::Knocking(to) = self.stage { Some(to) } else { self.intent?.awaits }
     }
 
     pub fn is_awaited_by(&self, other: Id) -> bool {
@@ -201,6 +221,7 @@ impl World {
             owners: scenario.routes.map(|route| Owner { route, ..Owner::default() }),
             order: Order::default(),
             order_of_calls_back: Order::default(),
+            cue: None,
             is_deployed: false,
             is_rerouted: [false; OBJECTS],
             timeouts: scenario.timeouts,

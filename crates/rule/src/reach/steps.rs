@@ -2,10 +2,10 @@
 
 use super::Setting;
 use super::mistake::Mistake::*;
-use super::program::{OBJECTS, Object, Part};
+use super::program::{Cue, OBJECTS, Object, Part};
 use super::ruling::{Reason, Ruling, Wait};
 use super::set::{Mode, Place, Reach};
-use super::state::{Beginning, Bound, Fetched, Handler, Id, News, Rank, Stage, World, id_of_event};
+use super::state::{Beginning, Bound, Fetched, Handler, Id, Intent, News, Rank, Stage, World, id_of_event};
 use super::turn::{Claim, Ending, Turn};
 use super::walk::{Found, Question};
 use std::collections::BTreeMap;
@@ -24,7 +24,11 @@ impl World {
                 None => waits.extend(wait.map(|wait| (handler.id(), wait))),
             }
         }
-        next.extend(self.part_deadlocks(setting, &waits));
+        let yielded = self.take_yielded_intents(&waits);
+        next.extend(if yielded.is_empty() { self.part_deadlocks(setting, &waits) } else { yielded });
+        if let Some((by, reaction)) = self.cue.zip(setting.scenario.reaction) {
+            next.push(self.after(|world| world.react(by, reaction.at)));
+        }
         if next.is_empty() {
             // A timeout or a failover must not be what ends a hang.
             return next;
@@ -81,7 +85,10 @@ impl World {
             Ruling::Exceeds(sender) if handler.caller_at(sender).is_none() => self.after(|world| world.refuse(id)),
             Ruling::Exceeds(sender) => self.after(|world| world.refuse_excess(id, sender)),
             Ruling::IsNoLeaf => self.after(|world| world.refuse(id)),
-            Ruling::IsAdmitted if cut_off.is_some_and(|it| handler.stage == Stage::Knocking(it)) => return None,
+            Ruling::IsAdmitted if cut_off.is_some() && handler.awaited_knock() == cut_off => return None,
+            Ruling::IsAdmitted if let Some(intent) = handler.intent => {
+                self.after(|world| world.handler_mut(id).intent = Some(Intent { awaits: None, ..intent }))
+            }
             Ruling::IsAdmitted => self.after(|world| world.handler_mut(id).stage = Stage::Admitted),
             Ruling::Knocks(to, turn, claim) => self.after(|world| world.knock(setting, handler, to, &turn, &claim)),
             Ruling::Stands(turn, claim) => self.after(|world| {
@@ -143,8 +150,14 @@ impl World {
     }
 
     fn knock(&mut self, setting: Setting, handler: &Handler, to: Object, turn: &Turn, claim: &Claim) {
-        self.take_rank(setting, handler, turn, claim);
         let reach = turn.used | claim.read | claim.reach_of_letters() | claim.ahead.reach;
+        if reach != reach | Reach::EVERYTHING {
+            let kept = claim.premises | claim.ahead.reach.own();
+            self.owners[handler.object()].queue.retain(|it| it.0 != handler.id());
+            self.handler_mut(handler.id()).intent = Some(Intent { kept, awaits: Some(to) });
+            return;
+        }
+        self.take_rank(setting, handler, turn, claim);
         self.outdate_answers(setting, handler, reach);
         let knocker = self.handler_mut(handler.id());
         knocker.stage = Stage::Knocking(to);
@@ -197,7 +210,16 @@ impl World {
             let lanes = &mut self.owners[to].lanes;
             lanes.insert(lanes.partition_point(|it| it.0 <= own), (own, letter));
         }
+        let is_cue = setting.scenario.reaction.is_some_and(|reaction| match reaction.cue {
+            Cue::FirstTurn => handler.stage != Stage::Open,
+            Cue::Answer => turn.ending == Ending::Returns,
+        });
+        if is_cue && id == id_of_event(setting.scenario.events.len() - 1) {
+            self.cue = Some(stretch);
+        }
         let next = self.handler_mut(id);
+        next.intent = None;
+        next.premises = if claim.is_light { Reach::NOTHING } else { claim.premises };
         next.stretch = stretch;
         next.is_call_back = is_call_back;
         next.is_reader = turn.is_readers(handler);

@@ -37,6 +37,8 @@ pub struct Claim {
     pub ahead: Found,
     /// The state that the walk has relied on.
     pub read: Reach,
+    /// The handler's premises, with this turn's.
+    pub premises: Reach,
     /// The objects whose routes its letters may change.
     pub reroutes: [bool; OBJECTS],
     /// Whether clause 9 covers the handler.
@@ -145,6 +147,7 @@ impl World {
         let is_first = handler.stage != Stage::Open;
         let is_light = if is_first { self.stretch_of(setting, handler).has_one_letter } else { handler.is_light };
         let mut claim = Claim { is_light: is_light && !setting.has(NoExceptions), ..Claim::default() };
+        claim.premises = handler.premises | turn.used.of_state();
         if turn.ending != Ending::Waits {
             return Ok(claim);
         }
@@ -195,6 +198,7 @@ impl World {
         if walk.has_read_route && !setting.has(WalkReadsNothing) {
             claim.read = Reach::of(Place::Own(Part::Route), Mode::Read);
         }
+        claim.premises |= claim.read;
         if setting.has(OnlyOwnParts) {
             claim.ahead.reach = claim.ahead.reach.own();
         }

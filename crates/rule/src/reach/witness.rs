@@ -61,6 +61,12 @@ impl World {
         }
     }
 
+    /// The outsider acts on what it has heard of a stretch. It may be late, so only those who see that are put in order.
+    pub fn react(&mut self, by: Stretch, at: Object) {
+        self.cue = None;
+        self.order.remember(Use { spot: Spot::Part(at, Part::P), mode: Mode::Change, by, leeway: Leeway::None });
+    }
+
     /// While a call back is open, no turn at its object may cut it in two. Here each turn of another handler stands alone, as
     /// does each turn of a call back that could itself be called back.
     fn tell_judge_of_calls_back(&mut self, setting: Setting, handler: &Handler, own: (Stretch, bool), turn: &Turn) {

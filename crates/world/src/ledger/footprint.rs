@@ -129,6 +129,11 @@ impl Use {
         Use((self.0 & !3) | mode as u64)
     }
 
+    /// Whether it reads all of its part.
+    pub fn is_read(self) -> bool {
+        self.mode() == Mode::Reads
+    }
+
     pub fn is_of(self, part: Part) -> bool {
         self == Use::of(part, self.mode())
     }
@@ -272,20 +277,19 @@ impl Footprint {
         self.iter().any(|used| !used.lies_in(Part::Others) && used != Use::of(Part::Object, Mode::ReadsSome))
     }
 
-    /// Its uses of the state and the stores, and its reads of the rest of the object, apart from the uses of these fields.
-    pub fn premises<'a>(&self, counted: impl Iterator<Item = &'a [u8]> + Clone) -> Footprint {
-        let mut premises = Footprint::default();
-        for used in self.iter().filter(|used| !counted.clone().any(|field| used.is_of(Part::Field(field)))) {
-            let is_premise = match used.mode() {
-                Mode::Reads => used.lies_in(Part::Object),
-                Mode::Changes => used.lies_in(Part::State) || used.lies_in(Part::Stores),
-                Mode::ReadsSome | Mode::ChangesSome => false,
-            };
-            if is_premise {
-                premises.add_use(used);
-            }
-        }
-        premises
+    /// Its uses of the state, the stores and the timers, and its reads of the rest of the object. A part that it has changed is
+    /// not listed as read too.
+    pub fn premises(&self) -> Footprint {
+        let is_premise = |used: &Use| match used.mode() {
+            Mode::Reads => used.lies_in(Part::Object) && !self.has(used.with(Mode::Changes)),
+            Mode::Changes => [Part::State, Part::Stores, Part::Timers].into_iter().any(|part| used.lies_in(part)),
+            Mode::ReadsSome | Mode::ChangesSome => false,
+        };
+        self.iter().filter(is_premise).collect()
+    }
+
+    pub fn reads(&self) -> Footprint {
+        self.iter().filter(|used| used.is_read()).collect()
     }
 
     /// Stands for many names by all of the state, the stores and so on.
@@ -299,6 +303,14 @@ impl Footprint {
                 }
             }
         }
+    }
+}
+
+impl FromIterator<Use> for Footprint {
+    fn from_iter<Uses: IntoIterator<Item = Use>>(uses: Uses) -> Footprint {
+        let mut footprint = Footprint::default();
+        uses.into_iter().for_each(|used| footprint.add_use(used));
+        footprint
     }
 }
 

@@ -1,6 +1,7 @@
 //! The handlers that hold an object's gate: one, and the calls back that wait inside it. Only the top one runs.
 
 use super::callers::new_token;
+use super::knocks::Stage;
 use super::{Key, key};
 use crate::context::Context;
 use crate::ledger::{Awaited, Claim, Footprint, Mode, Part, Role, Use};
@@ -147,6 +148,10 @@ impl Owner {
     /// Gives the gate to a handler whose turn has not ended, or adds to the footprint of one that has it.
     pub(in crate::owner) fn take_gate(&mut self, handler: &mut Handler, used: &Footprint, has_looked: bool) {
         if !handler.has_gate() {
+            // The answer to a knock counts only for what the draft has kept since it knocked.
+            if let Some(knocking) = handler.knocking_mut().filter(|it| matches!(it.stage, Stage::Answered)) {
+                knocking.stage = Stage::Lapsed;
+            }
             self.running.handlers.scenes.note_turn(handler);
             handler.draft().seat.has_gate = true;
         }
@@ -196,7 +201,7 @@ impl Owner {
             self.gate_mut(&key(&handler.start)).line.release_targets(handler.place());
             self.gates_mut().stir(key(&handler.start));
         }
-        self.give_up_rank(handler);
+        self.drop_intent(handler);
     }
 
     /// The same, unless it runs inside another holder.

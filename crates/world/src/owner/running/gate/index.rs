@@ -76,6 +76,12 @@ impl Index {
         self.clashes(footprint).map(|users| users[0]).min()
     }
 
+    /// The last who reads a part that the footprint changes.
+    pub fn last_reader_before(&self, footprint: &Footprint, end: u64) -> Option<u64> {
+        let readers = footprint.iter().take_while(|_| !self.is_empty()).flat_map(Use::rivals).filter(|it| it.is_read());
+        readers.filter_map(|reader| last_before(self.users_of(reader)?, end)).max()
+    }
+
     pub fn last_clash_before(&self, footprint: &Footprint, end: u64) -> Option<u64> {
         self.clashes(footprint).filter_map(|users| last_before(users, end)).max()
     }

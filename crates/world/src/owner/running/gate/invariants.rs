@@ -28,10 +28,14 @@ impl Gates {
         findings.compare("a gate lists its holders", kept, derived, subject);
 
         let kept = gates().flat_map(|(key, gate)| gate.ranks.all.iter().map(|it| (it.handler, key.clone(), it.rank)));
-        let rank_of =
-            |handler: &Handler| handler.progress.claim.as_ref().and_then(|it| it.rank()).or(handler.reserved_rank());
+        let rank_of = |handler: &Handler| handler.progress.claim.as_ref()?.rank();
         let derived = all().filter_map(|it| Some((it.id, key(&it.start), rank_of(it)?)));
         findings.compare("a gate lists its ranks", kept, derived, subject);
+
+        let kept = gates().flat_map(|(key, gate)| gate.intents.handlers().map(|id| (id, key.clone(), 0)));
+        let kept = kept.filter(|(id, ..)| handlers.by_id.get(id).is_none_or(|it| it.reach_rank().is_none()));
+        let derived = all().filter(|it| it.has_intent()).map(|it| (it.id, key(&it.start), 0));
+        findings.compare("an intent is that of a draft or a reach", kept, derived, subject);
 
         let kept = gates().flat_map(|(key, gate)| gate.line.reserved.keys().map(|place| (key.clone(), *place)));
         let reservers = all().filter(|it| it.draft.as_ref().is_some_and(|draft| draft.seat.has_reserved_targets));
@@ -109,8 +113,7 @@ impl Line {
 impl Gate {
     fn check_invariants(&self, Key(object, _): &Key, handlers: &Handlers, resumes: &Resumes, findings: &mut Findings) {
         let Gate { holders, ranks, line, .. } = self;
-        let is_used = !(holders.is_empty() && ranks.is_empty() && line.is_idle());
-        invariant!(findings, "an idle gate is forgotten", is_used, "{object}");
+        invariant!(findings, "an idle gate is forgotten", !self.is_idle(), "{object}");
         invariant!(
             findings,
             "a held gate has no sharers and no reaches",
@@ -129,8 +132,7 @@ impl Gate {
             invariant!(findings, "a holder keeps all that it claims", is_held, "{}", handlers.name_of(holder.handler));
         }
         for letter in &ranks.all {
-            let knocks = handlers.by_id.get(&letter.handler).is_some_and(|it| it.reserved_rank().is_some());
-            let is_same = knocks || claim_of(letter.handler) == Some(&letter.claim);
+            let is_same = claim_of(letter.handler) == Some(&letter.claim);
             invariant!(findings, "a sharer keeps what it claims", is_same, "{}", handlers.name_of(letter.handler));
         }
         for (place, waiter) in line.iter() {

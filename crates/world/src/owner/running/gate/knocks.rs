@@ -5,13 +5,13 @@
 //! before it knocks, so of two that call each other, at least one finds the other's gate taken while it has still done
 //! nothing. `partings` has that one let go.
 //!
-//! A handler with a reach knocks only if it keeps a part of its own object, and reserves its reach in place of the gate.
+//! A handler with a reach knocks only if it keeps a part of its own object, and leaves one of the `intents` in place of taking the gate.
 //!
 //! A knock is in no log and reserves nothing, so a lost, late or repeated one costs only time. That time is its letter's,
 //! and starts anew whenever the letter's would (`queued_calls`).
 
 use super::callers::may_include;
-use super::ranks::Rank;
+use super::ranks::{OVERDUE_MS, Rank};
 use super::want::{Asker, Blocker, CallId, Keeps, Need, PassesStart, Want};
 use super::{Key, writes};
 use crate::context::Context;
@@ -37,6 +37,8 @@ pub struct Knocking {
     made: Micros,
     waits_its_turn: bool,
     word: Option<Word>,
+    /// For a knock with an intent: from when its client's later events no longer wait for the answer.
+    overdue_at_ms: Option<u64>,
 }
 
 #[derive(Clone, Copy)]
@@ -51,7 +53,7 @@ pub enum Stage {
 
 /// The knocks that wait at an object, by the handler that keeps each out and by the one that has knocked. Each
 /// is answered to the node that sent it, since this one may have missed the news of who owns the caller. Each waits only for the
-/// reaches that had a rank, or had reserved one, when it came.
+/// reaches and the intents that were there when it came.
 #[derive(Default)]
 pub struct Knocks(BTreeMap<(u64, Name, u64), (NodeId, Knock, Rank)>);
 
@@ -70,9 +72,13 @@ impl Handler {
         self.draft.as_mut()?.seat.knocking.as_deref_mut()
     }
 
-    /// Whether it has the gate, or the rank that it took for its knock.
+    /// Whether it has the gate or an intent.
     fn keeps_place(&self) -> bool {
-        self.has_gate() || self.reserved_rank().is_some()
+        self.has_gate() || self.has_intent()
+    }
+
+    pub(super) fn intent_overdue_at_ms(&self) -> Option<u64> {
+        self.open_knock().and(self.knocking()?.overdue_at_ms)
     }
 
     pub fn open_knock(&self) -> Option<&Knock> {
@@ -110,7 +116,7 @@ impl Handler {
 }
 
 impl Owner {
-    /// For a handler that has just taken the gate, and whose turn is about to be undone.
+    /// For a handler that has just taken the gate or left an intent, and whose turn is about to be undone.
     pub(super) fn knock(
         &mut self,
         handler: &mut Handler,
@@ -122,7 +128,8 @@ impl Owner {
         cx.link.witness.note_path(FastPath::Knock);
         let stage = Stage::Asked(send(&knock, cx));
         let waits_its_turn = !is_caught && call.as_ref().is_some_and(|(_, ms)| handler.waits_its_turn((*ms).into()));
-        let knocking = Knocking { knock, stage, since_unix_ms, made: cx.link.now, waits_its_turn, word: None };
+        let (made, overdue_at_ms) = (cx.link.now, handler.has_intent().then_some(self.books.now_ms + OVERDUE_MS));
+        let knocking = Knocking { knock, stage, since_unix_ms, made, waits_its_turn, word: None, overdue_at_ms };
         handler.draft().seat.knocking = Some(Box::new(knocking));
         Want::answer(call)
     }
@@ -149,7 +156,7 @@ impl Owner {
         }
     }
 
-    /// The handler that would keep out a knock's letter, if that could not pass. Of the reaches, only those before `end` count.
+    /// The handler that would keep out a knock's letter, if that could not pass. Of the reaches and intents, only those before `end` count.
     pub(super) fn keeper_of_knock(&self, knock: &Knock, end: Rank) -> Option<(Key, u64)> {
         let (key, gate) = self.gate_at(&knock.target)?;
         let need = knock.fields.clone().map_or_else(|| Need::bare(Keeps::Nothing), Need::Write);
@@ -164,11 +171,14 @@ impl Owner {
             // No one knows yet what the callee will use.
             (None, None) => gate.ranks.first_reach(),
         };
-        let keeper = Some(reach?).filter(|rank| *rank < end).or_else(|| gate.ranks.knocked_before(end))?;
-        Some((key, gate.ranks.handler_at(keeper)))
+        let keeper = reach.filter(|rank| *rank < end).map(|rank| gate.ranks.handler_at(rank));
+        Some((key, keeper.or_else(|| gate.intents.first_against(knock.fields.as_ref(), end))?))
     }
 
-    pub fn handle_knock(&mut self, from: NodeId, knock: Knock) {
+    pub fn handle_knock(&mut self, from: NodeId, knock: Knock, cx: &mut Context) {
+        if let Some((key, _)) = self.gate_at(&knock.target) {
+            self.take_yielded_intents(&key, cx);
+        }
         let end = self.gate_at(&knock.target).map_or(0, |(_, gate)| gate.ranks.next_rank);
         self.test_knock(from, knock, end);
     }
@@ -250,7 +260,7 @@ impl Owner {
         let handler = self.running.handlers.by_id.get_mut(&id).filter(|handler| handler.open_knock().is_some());
         if let Some(knocking) = handler.and_then(|handler| handler.knocking_mut()) {
             knocking.stage = stage;
-            self.wake_waiter(id);
+            if knocking.overdue_at_ms.is_some() { self.go_on_if_answered(id) } else { self.wake_waiter(id) }
         }
     }
 }

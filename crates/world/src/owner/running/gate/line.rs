@@ -340,9 +340,11 @@ impl Line {
             Keeps::Reach => last_of(&self.takers)
                 .max(last_of(&self.unshown))
                 .max(scope.as_ref().and_then(|scope| {
-                    let pairs =
-                        [(&self.used, &scope.ahead), (&self.used, &scope.premises), (&self.reaching, &scope.ahead)];
-                    pairs.into_iter().filter_map(|(index, kept)| index.last_clash_before(kept, place)).max()
+                    let read = if self.reaching.is_empty() { Footprint::default() } else { scope.premises.reads() };
+                    let of_others =
+                        [&scope.ahead, &scope.premises].map(|kept| self.used.last_clash_before(kept, place));
+                    let of_reaches = [&scope.ahead, &read].map(|kept| self.reaching.last_clash_before(kept, place));
+                    of_others.into_iter().chain(of_reaches).max()?
                 }))
                 .max(of_targets()),
         }

@@ -23,6 +23,7 @@
 mod callers;
 mod holders;
 mod index;
+mod intents;
 mod invariants;
 mod knocks;
 mod leaves;
@@ -61,7 +62,7 @@ use lanternfall_model::{Name, Seeded};
 use leaves::Leaves;
 use line::Line;
 use questions::Presences;
-use ranks::{Rank, Ranks};
+use ranks::Ranks;
 use std::hash::{Hash, Hasher};
 use std::sync::Arc;
 
@@ -107,7 +108,14 @@ struct Gate {
     ranks: Ranks,
     line: Line,
     knocks: knocks::Knocks,
+    intents: intents::Intents,
     tracing: tracers::Tracing,
+}
+
+impl Gate {
+    fn is_idle(&self) -> bool {
+        self.holders.is_empty() && self.ranks.is_empty() && self.line.is_idle() && self.intents.is_empty()
+    }
 }
 
 /// A shard's gates that are in use.
@@ -149,7 +157,7 @@ impl Gates {
         let Some(gate) = self.by_object.get(&key) else { return };
         if !gate.line.is_empty() {
             self.stirred.push(key);
-        } else if gate.holders.is_empty() && gate.ranks.is_empty() && gate.line.is_idle() {
+        } else if gate.is_idle() {
             let mut idle = self.by_object.remove(&key).expect("just seen");
             (idle.knocks, idle.tracing, idle.line.favoured, idle.ranks.usual_trip_ms) = Default::default();
             idle.ranks.favours_brief = false;
@@ -233,13 +241,9 @@ impl Turn {
         self.progress.claim.as_ref().is_some_and(|claim| claim.rank().is_some() || claim.role == Role::Finishes)
     }
 
-    fn reserved_rank(&self) -> Option<Rank> {
-        self.draft.as_ref()?.seat.rank
-    }
-
-    /// Whether it is a draft that keeps a rank or some targets.
+    /// Whether it is a draft that keeps an intent or some targets.
     pub fn has_reserved(&self) -> bool {
-        self.draft.as_ref().is_some_and(|draft| draft.seat.rank.is_some() || draft.seat.has_reserved_targets)
+        self.draft.as_ref().is_some_and(|draft| draft.seat.has_intent || draft.seat.has_reserved_targets)
     }
 }
 
@@ -274,20 +278,19 @@ impl Owner {
     fn replace_claim(&mut self, handler: &mut Handler, claim: Option<Arc<Claim>>) {
         let (key, now_ms) = (key(&handler.start), self.books.now_ms);
         let leaves = handler.has_gate() && !claim.as_ref().is_some_and(|claim| claim.has_gate());
-        let reserved = handler.draft.as_mut().and_then(|draft| {
+        if let Some(draft) = &mut handler.draft {
             draft.seat.has_gate = false;
-            draft.seat.rank.take()
-        });
+        }
+        if claim.as_ref().is_some_and(|claim| claim.reach_rank().is_some()) {
+            self.confirm_intent(handler);
+        }
         let old = std::mem::replace(&mut handler.progress.claim, claim);
         let claim = handler.progress.claim.as_ref();
-        let old_rank = old.as_ref().and_then(|old| old.rank()).or(reserved);
+        let old_rank = old.as_ref().and_then(|old| old.rank());
         let next = claim.filter(|claim| old_rank.is_some() && claim.rank() == old_rank);
-        // A knock that waits for this handler must find it in its new place.
-        if let Some(rank) = handler.reach_rank().filter(|_| next.is_none()) {
+        // A knock that waits for a holder must find it among the ranks.
+        if handler.reach_rank().is_some() && next.is_none() {
             self.running.handlers.gates.enter(handler, now_ms);
-            if let Some(reserved) = reserved {
-                self.gate_mut(&key).ranks.note_knocked(reserved, rank);
-            }
         }
         if leaves {
             self.leave_holders(&key, handler.id);

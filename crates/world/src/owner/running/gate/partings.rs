@@ -84,8 +84,7 @@ impl Owner {
         let (gate, start) = (self.gates().of(&handler.start), &handler.start);
         let is_draft = handler.notes.is_empty() && !handler.progress.had_effect;
         let is_letter = is_draft && start.event.from.is_some();
-        let is_light =
-            handler.reserved_rank().is_some() || gate.is_some_and(|gate| gate.holders.is_only_a_draft(handler.id));
+        let is_light = handler.has_intent() || gate.is_some_and(|gate| gate.holders.is_only_a_draft(handler.id));
         let need = gate.and_then(|gate| gate.line.need_at(handler.place()));
         let may_pass_now =
             matches!(need, Some(Need::Turn { .. })) && !handler.draft.as_ref().is_some_and(|it| it.seat.has_retried);

@@ -10,7 +10,7 @@ use crate::ledger::{Claim, Footprint, Mode, Part, Role, Use};
 use crate::owner::Owner;
 use crate::owner::running::handlers::Handler;
 use lanternfall_model::Name;
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 use std::sync::Arc;
 
 /// A letter is *overdue* after this long, or after `OVERDUE_TRIPS` times what its object's letters usually take.
@@ -24,8 +24,6 @@ pub(super) struct Ranked {
     pub(super) handler: u64,
     pub(super) claim: Arc<Claim>,
     since_ms: u64,
-    /// The rank that it had for its knock.
-    reserved: Option<Rank>,
     /// The younger handlers that have their answers, and wait for this one to keep less.
     followers: Vec<u64>,
 }
@@ -51,8 +49,6 @@ pub struct Ranks {
     pub(super) all: VecDeque<Ranked>,
     pub next_rank: Rank,
     pub(super) by: Indexes,
-    /// The ranks of the reaches that have knocked, by those that they had meanwhile.
-    knocked: BTreeMap<Rank, Rank>,
     pub passing: Passing,
     pub usual_trip_ms: u64,
     /// A handler could have kept a reach here. So declared calls are marked brief where they can be, or they would keep it out.
@@ -122,8 +118,7 @@ impl Ranks {
         let rank = claim.rank().expect("the caller has matched its role");
         self.by.add(rank, claim);
         self.favours_brief |= claim.reach_rank().is_some();
-        let ranked =
-            Ranked { rank, handler, claim: claim.clone(), since_ms: now_ms, reserved: None, followers: Vec::new() };
+        let ranked = Ranked { rank, handler, claim: claim.clone(), since_ms: now_ms, followers: Vec::new() };
         if rank < self.next_rank {
             // A new owner finds them in any order.
             return self.all.insert(self.position_of(rank), ranked);
@@ -135,11 +130,10 @@ impl Ranks {
     /// Takes a handler out, or gives it its next claim. Returns those who have waited for it.
     fn replace(&mut self, rank: Rank, next: Option<&Arc<Claim>>, now_ms: u64, was_answered: bool) -> Vec<u64> {
         let at = self.position_of(rank);
-        let Ranked { claim, since_ms, reserved, followers, .. } = match next {
+        let Ranked { claim, since_ms, followers, .. } = match next {
             Some(next) => {
-                let (Ranked { handler, reserved, .. }, claim) = (&self.all[at], next.clone());
-                let (handler, reserved) = (*handler, *reserved);
-                let ranked = Ranked { rank, handler, claim, since_ms: now_ms, reserved, followers: Vec::new() };
+                let (handler, claim) = (self.all[at].handler, next.clone());
+                let ranked = Ranked { rank, handler, claim, since_ms: now_ms, followers: Vec::new() };
                 std::mem::replace(&mut self.all[at], ranked)
             }
             None => self.all.remove(at).expect("it has this rank"),
@@ -151,21 +145,8 @@ impl Ranks {
         next.inspect(|next| self.by.add(rank, next));
         if claim.reach_rank().is_some() && next.is_none_or(|next| next.reach_rank().is_none()) {
             self.passing.end(rank);
-            reserved.and_then(|reserved| self.knocked.remove(&reserved));
         }
         followers
-    }
-
-    /// A knock's turn has stood, with a new rank.
-    pub(super) fn note_knocked(&mut self, reserved: Rank, rank: Rank) {
-        let at = self.position_of(rank);
-        self.all[at].reserved = Some(reserved);
-        self.knocked.insert(reserved, rank);
-    }
-
-    /// A reach that had reserved a rank before `end`.
-    pub(super) fn knocked_before(&self, end: Rank) -> Option<Rank> {
-        self.knocked.range(..end).next().map(|(_, rank)| *rank)
     }
 
     fn position_of(&self, rank: Rank) -> usize {
@@ -230,7 +211,8 @@ impl Ranks {
     pub fn last_against_reach(&self, scope: &Scope, end: Rank) -> Option<Rank> {
         let Indexes { footprints, counts, reaches, .. } = &self.by;
         let of_reaches = reaches.last_clash_before(&scope.now, end).max(reaches.last_clash_before(&scope.posts, end));
-        let of_reaches = of_reaches.max(self.by.premises.last_clash_before(&scope.to_end, end));
+        let of_premises = self.by.premises.last_clash_before(&scope.to_end, end);
+        let of_reaches = of_reaches.max(of_premises).max(self.by.premises.last_reader_before(&scope.now, end));
         if footprints.is_empty() {
             return of_reaches;
         }
@@ -273,6 +255,9 @@ impl Owner {
         let (now_ms, was_answered) = (self.books.now_ms, !handler.recall.has_missed_receipt);
         let gate = self.gate_mut(key);
         gate.line.test_those_behind(handler.id);
+        if next.is_none_or(|next| next.reach_rank().is_none()) && !gate.intents.is_empty() {
+            gate.intents.remove(handler.id);
+        }
         for follower in gate.ranks.replace(rank, next, now_ms, was_answered) {
             self.wake_in_turn(follower);
         }

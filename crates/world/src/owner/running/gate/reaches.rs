@@ -6,12 +6,14 @@
 //!
 //! That order alone would let an answer travel back in time. An audit reads a total, and then asks each member. A member's
 //! payment raises the total, hears that, and marks itself as paid before the audit asks. So what a handler has relied on of its own
-//! object stays its *premise*: no younger handler or write that clashes with a premise ends before that handler lets go.
+//! object stays its *premise*. No one changes a premise that the handler has only read, until that handler lets go. A younger reach
+//! may use one that it has changed, or handlers that draw tickets would go one at a time. But it does not end first.
 //!
 //! Every letter of such a handler is brief, so it reaches only its target, whose lane keeps it ahead of later letters. A handler
 //! whose reach cannot be shown holds its whole object. journal/reaches.md has the rule in full.
 
 use super::callers::new_token;
+use super::intents::KNOCKS_MAX;
 use super::ranks::Rank;
 use super::ruling::{Ruling, beyond_proof, fails, timed_call, waits_for};
 use super::scope::{Scope, use_of};
@@ -28,7 +30,7 @@ use crate::owner::running::actions::lets_others_in;
 use crate::owner::running::handlers::Handler;
 use crate::owner::running::turn::Actions;
 use crate::request::no_such_object;
-use lanternfall_model::{Name, Packed, Value};
+use lanternfall_model::{Name, Packed};
 use lanternfall_script::{self as script, Call, Engine, Looks, OBJECTS_MAX, Reach, Reachable, TurnEnd};
 use std::sync::Arc;
 
@@ -151,65 +153,51 @@ impl Owner {
                 callees.push((id.clone(), name.clone()));
             }
         }
-        match self.survey(handler, &callees, cx) {
-            Callees::AreBrief => {}
+        let is_asking = match self.survey(handler, &callees, cx) {
+            Callees::AreBrief => false,
             Callees::MayBeDeep => return None,
-            Callees::AreAsked(want) => return Some(waits_for(want)),
+            Callees::AreAsked => true,
+        };
+        if is_asking && is_reader {
+            return Some(waits_for(Want::answer(None)));
         }
         let used = uses::of_turn(handler, (frame.looks(), Some(patch)), (actions, false), &self.trades);
         let mut scope = Scope::of(handler, &used, (actions, false), &self.trades);
         code.routes.iter().for_each(|field| scope.now.add(Part::Field(field.as_bytes()), Mode::Reads));
         scope.ahead = handler.reach_with(&code, actions);
-        scope.premises = premises_of(&scope.now, patch);
+        scope.premises = scope.now.premises();
         let (past, reach, premises) = (past_of(&scope), scope.ahead.clone(), scope.premises.clone());
         self.schedule.queues.charge(LOOK_COST * (past.size() + reach.size()));
 
-        let (need, call) = (Need::Turn { used, keeps: Keeps::Reach, scope: Some(scope) }, timed_call(actions));
-        if self.is_kept_out_by_others(handler, &need) {
-            self.give_up_rank(handler);
-            handler.remember_brief(callees);
-            return Some(waits_for(Want { need, call }));
-        }
-        let rank = self.gates().by_object.get(&key).map_or(0, |gate| gate.ranks.next_rank);
+        let call = timed_call(actions);
         let may_keep_callees_out = reach.has_own_parts() || !premises.is_empty();
-        let token = new_token(&handler.start.event.object, cx);
-        let claim = |letters| Claim::new(token, Role::Reaches { rank, letters, premises }, reach);
+        // The knock goes beside the survey, and before any wait for rivals, so that a crowd's round trips overlap.
         if let Some(knock) = handler.knock_for(actions).filter(|_| !is_reader && may_keep_callees_out) {
-            self.reserve_rank(handler, claim(Vec::new()));
-            handler.remember_brief(callees);
+            if knock.number >= KNOCKS_MAX {
+                return None;
+            }
+            cx.link.witness.note_path(FastPath::Intent);
+            self.leave_intent(handler, reach.iter().chain(premises.iter()).collect());
+            if !is_asking {
+                handler.remember_brief(callees);
+            }
             let is_caught = actions.calls.iter().any(|(ticket, it)| is_awaited(it) && engine.catches(frame, *ticket));
             return Some(waits_for(self.knock(handler, knock, (call, is_caught), cx)));
         }
+        if is_asking {
+            return Some(waits_for(Want::answer(None)));
+        }
+        let need = Need::Turn { used, keeps: Keeps::Reach, scope: Some(scope) };
+        if self.is_kept_out(handler, &need) {
+            handler.remember_brief(callees);
+            return Some(waits_for(Want { need, call }));
+        }
         cx.link.witness.note_path(FastPath::Reach);
         self.gates_mut().past_of_next_claim = past;
-        Some(Ok(Some(Arc::new(Claim { is_reader, ..claim(self.letters_of(handler, actions)) }))))
-    }
-
-    /// What a draft has reserved for its knock does not keep that draft out. It has had its place in the line, too.
-    fn is_kept_out_by_others(&mut self, handler: &Handler, need: &Need) -> bool {
-        let Some(rank) = handler.reserved_rank() else { return self.is_kept_out(handler, need) };
-        let key = key(&handler.start);
-        let ranks = &mut self.gate_mut(&key).ranks;
-        let claim = ranks.at(rank).claim.clone();
-        ranks.by.remove(rank, &claim);
-        let is_kept_out = self.obstacle(&self.gates().by_object[&key], &Asker::of(handler), need).is_some();
-        self.gate_mut(&key).ranks.by.add(rank, &claim);
-        is_kept_out
-    }
-
-    /// A draft keeps its reach for the time of its knock. Its turn then runs again, and takes a new rank.
-    fn reserve_rank(&mut self, handler: &mut Handler, claim: Claim) {
-        let (rank, now_ms) = (claim.rank(), self.books.now_ms);
-        self.gates_mut().open(key(&handler.start)).ranks.add(handler.id, &Arc::new(claim), now_ms);
-        self.let_go(handler);
-        handler.draft().seat.rank = rank;
-    }
-
-    pub(super) fn give_up_rank(&mut self, handler: &mut Handler) {
-        if let Some(rank) = handler.draft.as_mut().and_then(|draft| draft.seat.rank.take()) {
-            self.shrink_rank(&key(&handler.start), handler, rank, None);
-            self.gates_mut().stir(key(&handler.start));
-        }
+        let rank = self.gates().by_object.get(&key).map_or(0, |gate| gate.ranks.next_rank);
+        let role = Role::Reaches { rank, letters: self.letters_of(handler, actions), premises };
+        let claim = Claim::new(new_token(&handler.start.event.object, cx), role, reach);
+        Some(Ok(Some(Arc::new(Claim { is_reader, ..claim }))))
     }
 
     /// Judges a later turn of a handler that keeps a reach.
@@ -269,7 +257,7 @@ impl Owner {
         if lets_others_in {
             return Ok(Some(Arc::new(Claim::new(claim.token, Role::Rests, Footprint::default()))));
         }
-        let premises = premises_of(&past, patch);
+        let premises = past.premises();
         self.gates_mut().past_of_next_claim = past;
         Ok(Some(self.next_claim(handler, claim, (premises, may_end), Waiting { frame, patch, actions }, engine)))
     }
@@ -309,12 +297,6 @@ impl Owner {
         };
         Arc::new(Claim::new(claim.token, role, reach))
     }
-}
-
-/// A field that a turn has set to a number is taken for a count, or every handler that counts its visits would go alone.
-fn premises_of(used: &Footprint, patch: &Packed) -> Footprint {
-    let numbers = patch.fields().filter(|(_, value)| matches!(Value::read(value), Value::Number(_)));
-    used.premises(numbers.map(|(field, _)| field))
 }
 
 /// What no passer may clash with, once the turn has stood.

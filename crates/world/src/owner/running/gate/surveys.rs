@@ -7,7 +7,7 @@
 use super::key;
 use super::questions::send_question;
 use super::ranks::OVERDUE_MS;
-use super::want::{Need, Want};
+use super::want::Need;
 use crate::Topic;
 use crate::context::Context;
 use crate::fast_paths::FastPath;
@@ -31,7 +31,7 @@ pub struct Survey {
 pub enum Callees {
     AreBrief,
     MayBeDeep,
-    AreAsked(Want),
+    AreAsked,
 }
 
 impl Handler {
@@ -71,7 +71,7 @@ impl Owner {
             return Callees::AreBrief;
         }
         if handler.survey_overdue_at_ms().is_some() {
-            return Callees::AreAsked(Want::answer(None));
+            return Callees::AreAsked;
         }
         let has_rivals = self.gates().of(&handler.start).is_some()
             || self.running.handlers.scenes.handlers(handler.start.life, 0).any(|id| id != handler.id);
@@ -89,7 +89,7 @@ impl Owner {
         survey.open = survey.answers.values().filter(|answer| answer.is_none()).count();
         survey.overdue_at_ms = self.books.now_ms + OVERDUE_MS;
         survey.rounds += 1;
-        Callees::AreAsked(Want::answer(None))
+        Callees::AreAsked
     }
 
     /// If the owner cannot say yet, the next survey asks again.
@@ -102,11 +102,16 @@ impl Owner {
             survey.answers.remove(&callee);
         }
         survey.open -= 1;
-        if survey.open > 0 {
+        self.go_on_if_answered(id);
+    }
+
+    /// A draft that asks for a reach runs again once its survey and its knock have been answered. A run before its client's
+    /// earlier events have gone would only be undone.
+    pub(super) fn go_on_if_answered(&mut self, id: u64) {
+        let handler = &self.running.handlers.by_id[&id];
+        if handler.inquiry().is_some() {
             return;
         }
-        // A run before its client's earlier events have gone would only be undone.
-        let handler = &self.running.handlers.by_id[&id];
         let (key, place) = (key(&handler.start), handler.place());
         let line = self.gates_mut().by_object.get_mut(&key).map(|gate| &mut gate.line);
         if let Some(line) = line.filter(|line| matches!(line.need_at(place), Some(Need::Answer))) {

@@ -3,7 +3,6 @@
 use super::knocks::Knocking;
 use super::line::{Shelf, Waiter, Who};
 use super::questions::Asking;
-use super::ranks::Rank;
 use super::surveys::Survey;
 use super::votes::Vote;
 use super::want::{Asker, Blocker, CallId, Keeps, Need, Want};
@@ -37,8 +36,8 @@ pub enum InLine<'a> {
 pub struct Seat {
     /// It holds the gate, though it has ended no turn.
     pub has_gate: bool,
-    /// The rank that it has for the time of its knock.
-    pub(super) rank: Option<Rank>,
+    /// It has knocked for a reach, and keeps later knocks waiting.
+    pub(super) has_intent: bool,
     /// It bars later letters to the objects that it reads or trades with.
     pub(super) has_reserved_targets: bool,
     pub(super) survey: Option<Box<Survey>>,
@@ -152,11 +151,12 @@ impl Owner {
             want.need = Need::Order;
         }
         self.check_pace(handler, &want.need)?;
-        let joins_client = client.is_some() && (follows || handler.is_asking());
+        let asks_for_reach = handler.survey_overdue_at_ms().is_some() || handler.intent_overdue_at_ms().is_some();
+        let joins_client = client.is_some() && (follows || handler.is_asking() || asks_for_reach);
         // One that has waited before may have been passed already. At the head of its client's events, it would stop them all.
-        let surveys_late = handler.runs > 0 && handler.survey_overdue_at_ms().is_some();
+        let asks_late = handler.runs > 0 && asks_for_reach;
         let seat = &mut handler.draft().seat;
-        seat.leads_client = (seat.leads_client || joins_client) && !surveys_late;
+        seat.leads_client = (seat.leads_client || joins_client) && !asks_late;
         self.keep_for_later(handler, self.bar_for(handler, &want.need), cx);
         let seat = &mut handler.draft().seat;
         seat.rival = rival;
@@ -318,7 +318,10 @@ impl Owner {
         };
         let overdue_ms = match (blocker, handler) {
             (Blocker::Ranked(rank), _) => Some(gate.ranks.overdue_at_ms(rank)),
-            (Blocker::Answer, Some(id)) => self.running.handlers.by_id[&id].question_overdue_at_ms(),
+            (Blocker::Answer, Some(id)) => {
+                let asker = &self.running.handlers.by_id[&id];
+                asker.question_overdue_at_ms().or_else(|| asker.intent_overdue_at_ms())
+            }
             _ => None,
         };
         let is_overdue = overdue_ms.is_some_and(|ms| ms <= now_ms);
@@ -331,7 +334,7 @@ impl Owner {
         // Only a wait that its script's author cannot see keeps its client's later requests back.
         let waits_in_rank = matches!((blocker, need), (Blocker::Ranked(_), Need::Turn { keeps: Keeps::Reach, .. }));
         let mut alarms = [due_ms, overdue_ms.filter(|_| !is_overdue), None, None];
-        let mut insists = false;
+        let (mut insists, mut knocks_long) = (false, false);
         if let Some(id) = handler {
             let mut handler = self.running.handlers.by_id.remove(&id).expect("just seen");
             let seat = &mut handler.draft.as_mut().expect("it waits").seat;
@@ -350,6 +353,10 @@ impl Owner {
                 if self.give_up_survey(&mut handler, cx) {
                     alarms[0] = Some(now_ms);
                 }
+                knocks_long = handler.intent_overdue_at_ms().is_some();
+            }
+            if blocker != Blocker::Answer {
+                self.yield_intent(&mut handler, cx);
             }
             let line = &self.gates().by_object[key].line;
             // Those who wait for a later asker would wait for this one next.
@@ -389,7 +396,7 @@ impl Owner {
         if !is_behind_asker && !line.need_at(place).is_some_and(Need::is_of_asker) {
             line.get_mut(place).expect("it is in the line").queued_since_ms.get_or_insert(now_ms);
         }
-        if waits_in_rank {
+        if waits_in_rank || knocks_long {
             line.release_client(place);
         }
         if let (true, Blocker::Waiter(ahead)) = (is_behind_asker, blocker) {
