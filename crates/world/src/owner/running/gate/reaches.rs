@@ -234,8 +234,9 @@ impl Owner {
         let (past, rank) = (scope.present(), claim.rank().expect("it has a reach"));
         let gate = self.gates().of(&handler.start).expect("it has a rank there");
         let mut whole_past = past.clone();
-        if let Some(earlier) = gate.ranks.passing.past_at(rank).filter(|_| !gate.ranks.by.premises.is_empty()) {
-            whole_past.join(earlier);
+        // A new owner knows the handler's premises, and no more of its past.
+        if let (Role::Reaches { premises, .. }, false) = (&claim.role, gate.ranks.by.premises.is_empty()) {
+            gate.ranks.passing.past_at(rank).into_iter().chain([premises]).for_each(|earlier| whole_past.join(earlier));
         }
         let may_end = gate.ranks.by.premises.last_clash_before(&whole_past, rank).is_none();
         let lets_others_in = actions.calls.iter().all(|(_, call)| !is_awaited(call) || lets_others_in(call))
