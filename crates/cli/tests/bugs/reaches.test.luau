@@ -148,11 +148,11 @@ end)
 
 test("no one passes a handler that another has ended after", function()
     open(
-        `{SLOW_MOVE}\nfunction m.later() pay("db:cell") end`,
+        `{SLOW_MOVE:gsub("move%(self%)", '%0 world.emit("moves");')}\nfunction m.later() world.emit("later"); pay("db:cell") end`,
         { to = cell(1), mark = "old" }
     )
     local move = start("move")
-    sim.advance(50)
+    sim.advance(400)
     sim.wait(start("later"))
     local stamp = start("stamp", "new")
     expect(sim.wait(move), "old")
@@ -391,4 +391,156 @@ test("an older handler's count does not wait for a younger one's vote", function
     expect(sim.wait(count), 5)
     sim.wait(buy)
     assert(sim.now() - since < 1000, `they took {sim.now() - since} ms`)
+end)
+
+local LOAN = 'function m.loan(self) pay("c2:cell-2"); self.state.gold -= 100; pay("slow:cell"); self.state.gold += 100 end\n'
+
+for title, ending in
+    {
+        ["is put in a store's table"] = "record.gold = self.state.gold",
+        ["is kept through a sleep"] = 'local gold = self.state.gold; world.sleep(10, { hold = false }); '
+            .. 'world.store("s"):set("ann", { gold = gold })',
+    }
+do
+    test(`a sum that {title} is no count`, function()
+        open(
+            `{LOAN}function m.join() world.store("s"):set("ann", \{}) end\n`
+                .. `function m.deposit(self) local record = world.store("s"):get("ann"); pay("c1:cell-1"); pay("c1:cell-1"); `
+                .. `self.state.gold += 5; {ending} end`,
+            { gold = 100 }
+        )
+        sim.wait(start("join"))
+        local loan = start("loan")
+        sim.advance(30)
+        sim.wait(start("deposit"))
+        sim.wait(loan)
+        expect(sim.store("hall:it", "s").ann.gold, 105)
+    end)
+end
+
+test("views in a loop are no closing views, so they never see half a move", function()
+    open([[function m.audit(_, event)
+            pay("db:cell")
+            pay("db:cell")
+            local total = 0
+            for _, id in event.args do
+                total += world.read(id, { fresh = true }).state.n
+            end
+            return total
+        end
+        function m.move() world.write("c1:cell-1", { add = { n = -1 } }); pay("c2:cell-2") end]])
+    local audit = start("audit", { cell(1), "slow:cell", cell(2) })
+    for _ = 1, 20 do
+        sim.advance(50)
+        start("move")
+    end
+    expect(sim.wait(audit), 0)
+end)
+
+test("a count of the object's own items after a wait keeps an edition limited", function()
+    open([[function m.craft(self, event)
+        pay(event.args)
+        if world.count(self.id, "creator/gem") >= 1 then
+            return false
+        end
+        pay(event.args)
+        world.mint("gem")
+        return true
+    end]])
+    local pending = { start("craft", "slow:cell"), start("craft", cell(3)), start("craft", cell(1)) }
+    expect({ sim.wait(pending[1]), sim.wait(pending[2]), sim.wait(pending[3]) }, { true, false, false })
+end)
+
+for title, check in { ["read"] = "assert(self.state.lots > 0)", ["changed"] = "self.state.lots -= 1" } do
+    test(`a later handler's send waits for an earlier one that has {title} what it changes`, function()
+        open(
+            `function m.bid(self) {check}; pay("slow:cell"); pay("db:cell"); pay("c3:cell-3") end\n`
+                .. 'function m.close(self) self.state.lots = 0; world.send("teller:it", "total"); pay("c2:cell-2"); pay("c2:cell-2") end',
+            { lots = 5 }
+        )
+        sim.deploy(
+            "teller",
+            'return { total = function(self) self.state.pot = world.read("db:cell", { fresh = true }).state.n end }'
+        )
+        sim.spawn("teller:it", { script = "teller" })
+        local bid = start("bid")
+        sim.advance(if title == "read" then 50 else 400)
+        sim.wait(start("close"))
+        sim.wait(bid)
+        sim.advance(1000)
+        expect(sim.get("teller:it").state.pot, 1)
+    end)
+end
+
+test("a timer that clashes with nothing keeps no callee from passing", function()
+    open(
+        [[function m._init() world.every(50, "_tick") end
+        function m._tick(self) self.state.ticks += 1 end
+        function m.give(self, event)
+            pay("slow:cell")
+            world.write(event.args, { add = { gold = 1 } })
+            self.state.gold -= 1
+        end]],
+        { gold = 10, ticks = 0 }
+    )
+    sim.spawn("other:it", { script = "hall", state = { gold = 10, ticks = 0 } })
+    sim.advance(200)
+    local ours, theirs = start("give", "other:it"), sim.start("other:it", "give", { args = "hall:it" })
+    sim.wait(ours)
+    sim.wait(theirs)
+end)
+
+for gap = 250, 350, 25 do
+    test(`a vote {gap} ms behind holds nothing that an older handler's callee may burn`, function()
+        open([[function m.spend() pay("slow:cell"); local ok = pcall(world.call, "bag:it", "burn"); pay("c2:cell-2"); return ok end
+            function m.take(_, event) pay("c0:cell-4"); return (pcall(world.trade, { with = event.avatar, take = { ["creator/gem"] = 1 } })) end
+            function m.busy() pay("c3:cell-3"); pay("c3:cell-3") end]])
+        sim.deploy("bag", 'return { mint = function() world.mint("gem") end, burn = function() world.burn("creator/gem") end }')
+        sim.spawn("bag:it", { script = "bag" })
+        sim.send("bag:it", "mint")
+        start("busy")
+        sim.advance(5)
+        local spend = start("spend")
+        sim.advance(gap)
+        local take = sim.start("hall:it", "take", { avatar = "bag:it", offer = { give = { ["creator/gem"] = 1 } } })
+        expect({ sim.wait(spend), sim.wait(take) }, { true, false })
+    end)
+end
+
+test("a callee whose _init is under way may call back", function()
+    open(
+        [[function m.register(self) self.state.pets += 1; return self.state.pets end
+        function m.greet(self) local before = self.state.pets; pay("db:cell"); return world.call("pet:it", "number") + before + self.state.pets - 1 end
+        function m.busy() pay("slow:cell"); pay("slow:cell") end]],
+        { pets = 0 }
+    )
+    sim.deploy(
+        "pet",
+        [[local pet = {}
+        function pet._init(self)
+            for _ = 1, 4 do
+                world.write("slow:cell", { add = { n = 1 } })
+            end
+            self.state.number = world.call("hall:it", "register")
+        end
+        function pet.number(self) return self.state.number end
+        return pet]]
+    )
+    sim.spawn("pet:it", { script = "pet" })
+    start("busy")
+    sim.advance(100)
+    expect(sim.wait(start("greet")), 1)
+end)
+
+test("options from the state may say `hold = true`", function()
+    open(
+        [[function m.first(self) pay("c1:cell-1"); world.write("slow:cell", { add = { n = 1 } }, self.state.how); pay("c1:cell-1") end
+        function m.second() pay("c2:cell-2"); pay("c2:cell-2") end]],
+        { how = { hold = true } }
+    )
+    local first, since = start("first"), sim.now()
+    sim.advance(50)
+    sim.wait(start("second"))
+    assert(sim.now() - since > 300, "it has not waited")
+    sim.wait(first)
 end)

@@ -74,6 +74,8 @@ pub struct Findings {
     waits: Vec<Wait>,
     /// The first part that a path uses on both sides of a wait.
     clash: Option<Reach>,
+    /// A field that a first turn changes beside a send.
+    announced: Option<Name>,
 }
 
 /// Whether each run has this part in common with the next.
@@ -123,6 +125,13 @@ impl<'a> Walk<'a> {
             burden: trail.burden,
         });
         let present = std::mem::take(&mut trail.present);
+        if !trail.has_waited && present.iter().any(|(part, _)| *part == Reach::Sends) {
+            let changed = present.iter().find_map(|used| match used {
+                (Reach::Field(field), Access::Changes) if *field != SOME_NAME => Some(field.clone()),
+                _ => None,
+            });
+            self.advice.announced = self.advice.announced.take().or(changed);
+        }
         add_all(&mut trail.earlier, &present);
         trail.has_waited = true;
         trail.has_traded = false;
@@ -238,7 +247,7 @@ pub fn callees(heap: &Heap, handlers: &Ref, names: &[Name]) -> Vec<(Name, Option
 }
 
 fn reason(
-    Findings { waits, clash }: Findings,
+    Findings { waits, clash, announced }: Findings,
     unshown: Option<String>,
     verdicts: &[(Line, Verdict)],
     leaf: impl Fn(&Name) -> Option<Option<Leaf>>,
@@ -275,6 +284,8 @@ fn reason(
         let remedy = "pass it what it needs in `args`, or give this call { hold = false }";
         Some((wait.line.clone(), format!("`{name}` may read, sleep, lock or spawn; {remedy}")))
     };
-    let own = || Some((first.line.clone(), unshown.or(clash.as_ref().map(explain_clash))?));
+    let announces =
+        announced.map(|field| format!("each run changes self.state.{field} and sends before it; send last"));
+    let own = || Some((first.line.clone(), unshown.or(clash.as_ref().map(explain_clash)).or(announces)?));
     burdened.or_else(own).or_else(lingers)
 }

@@ -212,10 +212,13 @@ impl<'a> Walk<'a> {
         Ok(())
     }
 
-    /// Whether a table of options may say this of `hold`. The walk does not know what an answer's table says.
+    /// Whether a table of options may say this of `hold`. One from the state or from an answer may say `hold = true`.
     fn may_say_hold(&mut self, options: Held<'a>, hold: bool) -> Walked<bool> {
         let said = self.index(options, Held::Known(self.stack.new_text(b"hold")))?;
-        Ok(self.members(said).contains(&Held::Bool(hold)))
+        let is_unknown = |it: &Held| *it == Held::Data || it.route().is_some();
+        // In advice, a field that the first turn has fetched would be a known table.
+        let may_be_unknown = hold && self.trail.is_none();
+        Ok(self.members(said).iter().any(|it| *it == Held::Bool(hold) || (may_be_unknown && is_unknown(it))))
     }
 
     /// The walk goes on behind a letter that says `hold = false`, since another path may have set that option.

@@ -327,7 +327,8 @@ impl<'a> Walk<'a> {
         if self.tables[table].has_escaped {
             self.pass(value, Passed::ForGood)?;
         }
-        // A sum that has been put away is no count any more, since the code may take it out after a wait.
+        // A sum that has been put away is no count any more: a store may hold the table, or the code may take it out after a wait.
+        self.test(value);
         let value = self.settle(value);
         for key in self.members(key) {
             let key = self.settle(key);

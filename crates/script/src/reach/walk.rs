@@ -259,6 +259,11 @@ impl<'a> Walk<'a> {
                 self.note(Reach::Key(store.clone(), key.clone()), Access::Changes);
             }
         }
+        // The walk ends at a sleep, and the code behind that may look at a sum from before it.
+        if self.found.may_sleep {
+            let counted = self.uses.iter_mut().filter(|(_, access)| **access == Some(Access::Counts));
+            counted.for_each(|(_, access)| *access = Some(Access::Changes));
+        }
         let changed = self.uses.iter().filter_map(|(part, access)| match (part, access) {
             (Reach::Key(store, _), Some(Access::Changes)) => Some(store),
             _ => None,
@@ -561,8 +566,8 @@ impl<'a> Walk<'a> {
         Ok(Held::Closure(number))
     }
 
-    /// For a test of truth, which runs no metamethod.
-    fn test(&mut self, held: Held<'a>) {
+    /// For a test of truth, or any other look that runs no metamethod.
+    pub fn test(&mut self, held: Held<'a>) {
         self.members(held).into_iter().filter_map(Held::route).for_each(|route| self.read_route(route));
     }
 

@@ -45,6 +45,9 @@ pub enum Part<'a> {
     Source(&'a [u8]),
     /// Says that a holder's footprint lists the other objects and the times that the holder has used.
     Outside,
+    Callees,
+    /// A reach reads this for each object that it may call. No one changes it.
+    Callee(&'a [u8]),
 }
 
 impl Part<'_> {
@@ -67,6 +70,8 @@ impl Part<'_> {
             Part::Sensors => (11, 0),
             Part::Others => (12, 0),
             Part::Outside => (14, 0),
+            Part::Callees => (15, 0),
+            Part::Callee(name) => (NAMED + 15, xxh3_64(name)),
             Part::Other(name) => (NAMED + 12, xxh3_64(name)),
             Part::Source(name) => (NAMED + 13, xxh3_64(name)),
             Part::Field(name) => (NAMED + 1, xxh3_64(name)),
@@ -274,7 +279,8 @@ impl Footprint {
 
     /// Whether it has any part of its own object, or the clock.
     pub fn has_own_parts(&self) -> bool {
-        self.iter().any(|used| !used.lies_in(Part::Others) && used != Use::of(Part::Object, Mode::ReadsSome))
+        let is_elsewhere = |used: Use| used.lies_in(Part::Others) || used.lies_in(Part::Callees);
+        self.iter().any(|used| !is_elsewhere(used) && used != Use::of(Part::Object, Mode::ReadsSome))
     }
 
     /// Its uses of the state, the stores and the timers, and its reads of the rest of the object. A part that it has changed is

@@ -1,6 +1,6 @@
 //! A turn's reads and trades. Each first looks in `recall` for what an earlier run of the turn has asked, and had answered.
 
-use crate::ledger::{Awaited, Start};
+use crate::ledger::{Awaited, Claim, Start};
 use crate::owner::Owner;
 use crate::owner::memory::shortage::is_shortage;
 use crate::owner::reading::reads::Basis;
@@ -76,7 +76,7 @@ impl TurnHost<'_> {
             kind: self.start.kind,
             timeout_ms,
             session: self.session,
-            has_let_go: self.actions.has_let_go,
+            has_let_go: self.actions.has_let_go && !self.progress.claim.as_deref().is_some_and(Claim::has_reach),
             rests_on: self.rests_on,
         };
         let answer = self.owner.read(&query, max_age_ms, &mut attempt, reader, self.needs, self.cx);

@@ -149,11 +149,16 @@ impl Owner {
         }
         let (script, creator) = (self.loaded_code(kind, cx), &self.books.kinds[kind as usize].creator);
         // A call waits for the object's start, which may call back.
-        let may_be_brief = !crate::previous::lacks_reaches(cx.link.format) && self.books.start_timer(id).is_none();
+        let may_be_brief = !crate::previous::lacks_reaches(cx.link.format) && !self.has_start_to_come(id);
         match script.as_ref().and_then(|script| engine.leaf(script, creator, name).0) {
             Some(Leaf::Brief) if may_be_brief => Word::IsBrief,
             leaf => Word::IsLeaf(matches!(leaf, Some(Leaf::Brief | Leaf::AwaitsNoLetter))),
         }
+    }
+
+    /// Whether the object's `_init` or `_upgrade` is planned, or under way.
+    fn has_start_to_come(&self, id: &Name) -> bool {
+        self.books.start_timer(id).is_some() || self.unfinished_start(id).is_some()
     }
 
     /// Asks about a turn's callee without waiting for the answer, so that the next run of this turn or of its like need not.

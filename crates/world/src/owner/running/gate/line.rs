@@ -292,6 +292,7 @@ impl Line {
                 let mut wanted = scope.against_sharers();
                 wanted.join(&scope.posts);
                 index(&mut self.reaching, place, &wanted);
+                index(&mut self.used, place, &scope.to_end);
             }
             Need::Turn { used, keeps, scope } => {
                 let kept = if let Keeps::Share { all, .. } = keeps { Some(all) } else { None };

@@ -1,7 +1,8 @@
 //! Where a turn that ends its handler can count as having run, among the handlers that keep a reach.
 //!
 //! It must come after each whose *past* uses clash with it, and before each whose reach ahead does. It must also come after
-//! all that have ended, since their clients may have seen them. So one rank says how far back anyone may still go.
+//! all that have ended, since their clients may have seen them. Each of those is put as early as its own uses allow, and one rank
+//! says how far back anyone may still go.
 
 use super::index::Index;
 use super::ranks::Rank;
@@ -32,12 +33,12 @@ impl Passing {
         self.pasts.get(&rank)
     }
 
-    /// A handler has given up its reach.
-    pub fn end(&mut self, rank: Rank) {
-        if let Some(past) = self.pasts.remove(&rank) {
-            self.index.remove(rank, &past);
-            self.seal_before(rank + 1);
-        }
+    /// A handler has given up its reach, within which its last turn has stayed.
+    pub fn end(&mut self, rank: Rank, reach: &Footprint) {
+        let Some(past) = self.pasts.remove(&rank) else { return };
+        self.index.remove(rank, &past);
+        let leaders = [&past, reach].map(|used| self.index.last_clash_before(used, rank));
+        self.seal_before(leaders.into_iter().max().flatten().map_or(0, |last| last + 1));
     }
 
     pub fn seal_before(&mut self, rank: Rank) {

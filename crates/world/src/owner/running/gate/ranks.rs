@@ -144,7 +144,7 @@ impl Ranks {
         self.by.remove(rank, &claim);
         next.inspect(|next| self.by.add(rank, next));
         if claim.reach_rank().is_some() && next.is_none_or(|next| next.reach_rank().is_none()) {
-            self.passing.end(rank);
+            self.passing.end(rank, &claim.footprint);
         }
         followers
     }
@@ -199,6 +199,12 @@ impl Ranks {
     pub fn first_to(&self, target: &Name) -> Option<Rank> {
         let posters = [Poster::Declared, Poster::Sharer, Poster::Reaching].into_iter();
         posters.filter_map(|poster| Some(self.by.ways.users_of(way_to(target, poster))?[0])).min()
+    }
+
+    /// The oldest with a letter out to the target, or that may yet call it. A callee may burn or look at what a vote would hold.
+    pub fn first_against_vote(&self, party: &Name) -> Option<Rank> {
+        let callers = self.by.reaches.users_of(Use::of(Part::Callee(party.as_bytes()), Mode::Reads));
+        self.first_to(party).into_iter().chain(callers.map(|callers| callers[0])).min()
     }
 
     /// The last before this rank that has a letter out to the target, or may yet use it.

@@ -7,7 +7,7 @@
 //! That order alone would let an answer travel back in time. An audit reads a total, and then asks each member. A member's
 //! payment raises the total, hears that, and marks itself as paid before the audit asks. So what a handler has relied on of its own
 //! object stays its *premise*. No one changes a premise that the handler has only read, until that handler lets go. A younger reach
-//! may use one that it has changed, or handlers that draw tickets would go one at a time. But it does not end first.
+//! may use one that it has changed, or handlers that draw tickets would go one at a time. But it does not send or end first.
 //!
 //! Every letter of such a handler is brief, so it reaches only its target, whose lane keeps it ahead of later letters. A handler
 //! whose reach cannot be shown holds its whole object. journal/reaches.md has the rule in full.
@@ -136,7 +136,7 @@ impl Owner {
         {
             return None;
         }
-        let mut code = self.walk(turn, engine)?;
+        let code = self.walk(turn, engine)?;
         let (key, is_reader) = (key(&handler.start), handler.is_reader(patch, actions));
         if let Some(gate) = self.gates_mut().by_object.get_mut(&key) {
             gate.ranks.favours_brief = true;
@@ -145,7 +145,7 @@ impl Owner {
                 return None;
             }
         }
-        let mut callees = std::mem::take(&mut code.callees);
+        let mut callees = code.callees.clone();
         for (_, call) in &actions.calls {
             if let Call::Call { id, name, .. } = call
                 && !(is_reader && self.may_guess_brief(handler, (id, name), engine))
@@ -166,6 +166,9 @@ impl Owner {
         code.routes.iter().for_each(|field| scope.now.add(Part::Field(field.as_bytes()), Mode::Reads));
         scope.ahead = handler.reach_with(&code, actions);
         scope.premises = scope.now.premises();
+        if sends(actions) {
+            scope.to_end = scope.now.clone();
+        }
         let (past, reach, premises) = (past_of(&scope), scope.ahead.clone(), scope.premises.clone());
         self.schedule.queues.charge(LOOK_COST * (past.size() + reach.size()));
 
@@ -241,7 +244,7 @@ impl Owner {
         let may_end = gate.ranks.by.premises.last_clash_before(&whole_past, rank).is_none();
         let lets_others_in = actions.calls.iter().all(|(_, call)| !is_awaited(call) || lets_others_in(call))
             && handler.progress.waits.iter().all(|wait| wait.is_rest);
-        if lets_others_in || !matches!(end, TurnEnd::Suspended { .. }) {
+        if lets_others_in || sends(actions) || !matches!(end, TurnEnd::Suspended { .. }) {
             scope.to_end = whole_past;
         }
         let need = Need::Turn { used, keeps: Keeps::Rank, scope: Some(scope) };
@@ -290,7 +293,8 @@ impl Owner {
         let by = &self.gates().of(&handler.start).expect("it has a rank there").ranks.by;
         let is_done = (only_looks && may_end && !turn.frame.is_forked() && !reach.touches(Part::Items))
             && [&by.reaches, &by.ways].iter().all(|index| index.last_clash_before(&reach, rank).is_none())
-            && (premises.is_empty() || self.code_ahead(turn.frame, engine).is_some());
+            // Views in a loop are no closing views.
+            && (engine.returns_after(turn.frame).is_some() || self.code_ahead(turn.frame, engine).is_some());
         let (role, reach) = match &letters[..] {
             [to] if is_done => (Role::Brief { to: to.clone(), rank }, Footprint::default()),
             [] if is_done => (Role::Finishes, Footprint::default()),
@@ -298,6 +302,11 @@ impl Owner {
         };
         Arc::new(Claim::new(claim.token, role, reach))
     }
+}
+
+/// A send carries news of its turn as an answer does.
+fn sends(actions: &Actions) -> bool {
+    actions.calls.iter().any(|(_, call)| matches!(call, Call::Send { .. }))
 }
 
 /// What no passer may clash with, once the turn has stood.

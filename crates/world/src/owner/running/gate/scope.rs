@@ -44,7 +44,7 @@ pub struct Scope {
     pub ahead: Footprint,
     /// For a turn that takes a rank: what it has relied on.
     pub premises: Footprint,
-    /// For one that gives its rank up: all that its handler has used.
+    /// For one that sends, or gives its rank up: all that its handler has used.
     pub to_end: Footprint,
     /// Its letter or its code ahead cannot be shown.
     pub may_use_anything: bool,

@@ -144,6 +144,7 @@ pub fn of_reach(code: &script::Reachable) -> Footprint {
         };
         reach.add(part_of(part), mode);
     }
+    code.callees.iter().for_each(|(id, _)| reach.add(Part::Callee(id.as_bytes()), Mode::Reads));
     reach
 }
 
