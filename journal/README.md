@@ -133,6 +133,7 @@ One page for each design decision: the problem, the options with their numbers, 
 - [One store of code for each node](code-store.md), idle creators, and tokens as rows
 - [The city](city.md): a workload with a real world's shape, what 0.3.0 does with it, and where the time goes
 - [Against 0.3.0](against-0.3.0.md): what the arena, sales and the new watches gain on a quiet machine, and the city that neither build carries
+- [The first fleets of 0.4.0](first-fleets.md), and where their time goes
 - [What the fixes since 0.2.0 cost](cost-of-the-fixes.md)
 - [Changed tests](changed-tests.md), each with an independent verdict
 - [What 62b93f0 promised](promises.md), and [where the manual then promised less](weaker-promises.md)

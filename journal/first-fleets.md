@@ -7,3 +7,20 @@ Each question was written before its fleet was started.
 The world is 139,000 events a second for each of 144 eight-core machines. A machine of `76422ca` was full at that share.
 One host cannot say whether that has changed, since its processes share no tunnel and no machine is slower than another.
 The smallest grid with forwarded traffic is three by three, so this takes nine servers and three drivers. It also asks how many nodes such a machine should have.
+
+Commit `492d68c6` ran `world` on 1,250,000 objects, as a `quick` build with TLS and synced logs. Each cell is one run of 10 s. No answer was wrong. The fleet cost 8 core-hours.
+
+| Events a second for each machine | 3 nodes: errors; the slowest stream's median | 4 nodes | 6 nodes |
+|---|---|---|---|
+| 100,000 | None; 54 ms | 0.002%; 111 ms | None; 78 ms |
+| 139,000 | 0.3%; 88 ms | 2.1%; 137 ms | None; 108 ms |
+| 172,000 | 7.6%; 152 ms | 3.6%; 159 ms | 0.16%; 145 ms |
+| 211,000 | 14%; 266 ms | 12%; 258 ms | 5.7%; 245 ms |
+
+- **A node's one thread fills first, on whichever machine its host is slowing.** With four nodes at 139,000, the median machine used 4.3 of its eight cores. Its busiest node ran for 67% of the time, and stood in line for 12%.
+  The host withheld 1.1 cores from the median machine, and 3.5 from the worst. The three shapes ran one after another while that varied, so their waits cannot be compared.
+- **Six nodes cost about a tenth more than four, and leave each thread more slack.** The larger fleets take six.
+- **Bare round trips took 4 to 6 ms, with a p99 of 18 to 40.** A purchase needs four in a row, so no design has a p99 of 50 ms there.
+- With six nodes, shards were handed over 18 to 51 times in each run, and some went back within 3 s.
+- The disks were busy for 60 to 85% of the time, and the kernel's threads for them took about 0.65 of a core.
+- The driver took 12.5 µs an event, so the world needs about 50 such machines to drive it.
