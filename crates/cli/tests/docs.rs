@@ -34,7 +34,7 @@ fn matches(pattern: &str, text: &str) -> bool {
 fn the_luau_in_the_manual_is_from_the_examples() {
     let files = fs::read_dir(repository().join("examples")).unwrap();
     let examples: Vec<_> = files.map(|file| fs::read_to_string(file.unwrap().path()).unwrap()).collect();
-    for page in ["README.md", "docs/guide.md", "docs/script-api.md"] {
+    for page in ["README.md", "docs/tutorial.md", "docs/guide.md", "docs/recipes.md", "docs/script-api.md"] {
         for block in blocks(page, "luau") {
             assert!(examples.iter().any(|example| example.contains(&block)), "{page} has untested code:\n{block}");
         }
@@ -99,6 +99,11 @@ fn follow(page: &str) {
 #[test]
 fn the_readme_can_be_followed() {
     follow("README.md");
+}
+
+#[test]
+fn the_tutorial_can_be_followed() {
+    follow("docs/tutorial.md");
 }
 
 #[test]
