@@ -20,10 +20,12 @@ A tick takes the mark only in the usual case. It logs its timer as before if:
 
 - it is late, or has missed a period, since a mark counts every period as a run;
 - its object has other timers, since a tick puts its timer behind its ties;
+- its serial is a milestone, as below;
 - some timer of the shard is due and has not rung, as while a stop is made up.
 
-**Serials.** A tick's [serial](../crates/model/src/serial.rs) was a hash of the last one's, and 100 million hashes would have delayed a takeover by a second. From format 9 it is the last one plus 1.
-A backup from before the finish of that upgrade, restored after it, therefore gives new keys to the kept emits of a repeating timer's second and later ticks.
+**Serials.** A tick's [serial](../crates/model/src/serial.rs) is a hash of the last one's, and 100 million hashes would delay a takeover by a second. So one serial in 256 is a *milestone*, whose tick is logged in full.
+A reader then works out 256 hashes for a timer on average, and an idle tick logs about half a byte. Counting serials up from format 9 on was tried first, and [changed keys across a restore](bugs/9300-a-restore-across-the-finish-changes-keys.md).
+Keeping the hashes only for older timers would not have done: a run in an old backup can set a new timer on either side of the finish.
 
 **No wheel was built.** The alarms' queue and tree were under 2% of an idle tick's profile, while the misses of the cache on the object's two rows were 12%.
 

@@ -30,15 +30,22 @@ impl Serial {
         Serial::hash(&step.bytes(), self.0.get())
     }
 
-    /// For a repeating timer's tick that comes so many runs later.
-    pub fn after_ticks(self, ticks: u64) -> Serial {
-        let from_zero = (u128::from(self.0.get() - 1) + u128::from(ticks)) % u128::from(u64::MAX);
-        Serial(NonZeroU64::MIN.saturating_add(from_zero as u64))
-    }
-
-    /// For a send's reply.
+    /// For a send's reply, and for a repeating timer's next tick.
     pub fn next(self) -> Serial {
         Serial::hash(&[], self.0.get())
+    }
+
+    /// One serial in 256 is. A tick that has one is logged in full, so a reader of marks has few serials to work out.
+    #[inline]
+    pub fn is_milestone(self) -> bool {
+        self.0.get().is_multiple_of(256)
+    }
+
+    /// For a repeating timer's tick that comes so many marked ticks later. No mark passes a milestone.
+    #[inline]
+    pub fn after_marked_ticks(self, ticks: u64) -> Serial {
+        let next = |serial: Serial, _| if serial.is_milestone() { Err(serial) } else { Ok(serial.next()) };
+        (0..ticks).try_fold(self, next).unwrap_or_else(|milestone| milestone)
     }
 
     pub(crate) fn put_before(self, name: &Name) -> Name {

@@ -5,7 +5,6 @@
 use crate::ledger::Forms;
 use crate::listening::{Asking, Listening};
 use crate::{Patience, Sender};
-use lanternfall_model::serial::Serial;
 use lanternfall_model::{Format, Formats, Micros, Name, ShardId};
 
 /// The format of version 0.3.0.
@@ -120,11 +119,6 @@ pub fn keeps_tokens_in_fields(format: Format) -> bool {
 #[inline]
 pub fn lacks_marks(format: Format) -> bool {
     format <= PREVIOUS
-}
-
-/// Format 8 gives a timer's ticks a chain of serials, which cannot be worked out for many ticks at once.
-pub fn serial_after_tick(serial: Serial, format: Format) -> Serial {
-    if format <= PREVIOUS { serial.next() } else { serial.after_ticks(1) }
 }
 
 /// Format 8 has no `Effect::GoOn`, so each record of a handler has all its waits.

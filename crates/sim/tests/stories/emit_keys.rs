@@ -71,6 +71,19 @@ fn so_it_has_if_that_was_stored_before_the_upgrade_was_finished() {
 }
 
 #[test]
+fn so_it_has_if_the_backup_was_taken_before_the_upgrade_was_finished() {
+    let (old, random) = (&mut Cluster::ready(Setup { formats: OLDER, ..Setup::new(5, 1) }), &mut Rng::with_seed(1));
+    let shop = shop_in(old, SHOP);
+    roll(old, NEWER);
+    begin_twice(old, &shop, "tick");
+    let pages = back_up(old, random);
+    old.run_for(3 * SECOND);
+    finish(old);
+    let [old, new] = [old, &mut restore(&pages, random)].map(|cluster| keys_after(cluster, 10));
+    assert_eq!((old.len(), &old), (4, &new));
+}
+
+#[test]
 fn what_clients_begin_after_the_backup_has_other_keys_in_each_world() {
     let old = &mut Cluster::ready(Setup::new(5, 1));
     let shop = shop_in(old, SHOP);

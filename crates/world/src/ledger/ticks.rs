@@ -21,7 +21,7 @@ impl Timer {
         if let Some(every_ms) = self.every_ms.filter(|_| self.is_covered_by(through_ms)) {
             let ticks = ((through_ms - self.due_ms) / every_ms.max(1)).saturating_add(1);
             self.due_ms = self.due_ms.saturating_add(ticks.saturating_mul(every_ms));
-            self.serial = self.serial.map(|serial| serial.after_ticks(ticks));
+            self.serial = self.serial.map(|serial| serial.after_marked_ticks(ticks));
         }
     }
 }
