@@ -614,5 +614,6 @@ Up to 94 they are the bugs of 62b93f0, ranked within their kinds. Those from 100
 | [8501](8501-an-upgrade-needs-its-scripts-home.md) | Under a new owner, a waiting upgrade needs its script's home | Open |
 | [8502](8502-a-sleeper-pays-for-compressed-code.md) | A sleeper was charged for its code's compressed size | Fixed |
 | [8700](8700-a-restore-serves-an-erased-player.md) | A restored world served an erased player's data | Fixed |
-| [8701](8701-a-half-restored-world-serves-replicas.md) | A half-restored world answered reads of replicas, and streams | Fixed, but for a node that owns no shard |
+| [8701](8701-a-half-restored-world-serves-replicas.md) | A half-restored world answered reads of replicas, and streams | Fixed |
+| [9300](9300-a-restore-across-the-finish-changes-keys.md) | A restore across the finish of an upgrade gave a timer's kept emits new keys | Fixed |
 | [8402](8402-roll-calls-without-end.md) | Roll calls multiplied without end | Fixed |

@@ -87,6 +87,9 @@ impl Fetches {
                 Some(steps) => PeerMessage::FetchedChanges { fetch, view, steps, leased, electorate },
                 None => PeerMessage::Fetched { fetch, view, leased, electorate },
             };
+            if books.archive.is_closed {
+                link.send(asker.node, PeerMessage::BeingRestored);
+            }
             link.send(asker.node, answer);
             !is_confirmed
         });

@@ -42,8 +42,7 @@ const UNCHANGED_PER_MESSAGE: usize = 250;
 type Key = (ClientId, u64);
 
 enum Stage {
-    /// It was asked for at this time. It waits for the index, for the followers to confirm that this is still the owner, and for a
-    /// restore to open the shard.
+    /// It was asked for at this time. It waits for the index, and for the followers to confirm that this is still the owner.
     Asked(Micros),
     /// Its avatar is not in the stream's region, so it shows nothing.
     Away,
@@ -694,10 +693,10 @@ impl Streams {
         }
     }
 
-    /// Needs the lease. Says whether it has left some work for the next step.
+    /// Needs the lease, and shows nothing while a restore has closed the shard. Says whether it has left some work for the next step.
     #[inline]
     pub fn serve(&mut self, books: &Books, confirmed_at: Micros, cx: &mut Context) -> bool {
-        !self.due.is_empty() && self.serve_due(books, confirmed_at, cx)
+        !self.due.is_empty() && !books.archive.is_closed && self.serve_due(books, confirmed_at, cx)
     }
 
     fn serve_due(&mut self, books: &Books, confirmed_at: Micros, cx: &mut Context) -> bool {
@@ -712,7 +711,7 @@ impl Streams {
         let (mut has_more, mut served) = (false, Vec::new());
         for key in std::mem::take(&mut self.due) {
             let Some(stream) = self.all.get_mut(&key) else { continue };
-            if matches!(stream.stage, Stage::Asked(at) if at > confirmed_at || books.archive.is_closed) {
+            if matches!(stream.stage, Stage::Asked(at) if at > confirmed_at) {
                 self.due.insert(key);
                 continue;
             }
