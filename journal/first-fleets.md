@@ -24,3 +24,8 @@ Commit `492d68c6` ran `world` on 1,250,000 objects, as a `quick` build with TLS 
 - With six nodes, shards were handed over 18 to 51 times in each run, and some went back within 3 s.
 - The disks were busy for 60 to 85% of the time, and the kernel's threads for them took about 0.65 of a core.
 - The driver took 12.5 µs an event, so the world needs about 50 such machines to drive it.
+
+## 2. Does the city's cost for each machine stay the same on 32 machines?
+
+The city's share for one server is 200,000 objects, 19,000 scripts in use and 10,000 events a second. One host can hold four or five such servers.
+With 32 the world has 600,000 scripts, and hardly any two objects share a node, so loading it and running it may both meet costs that four nodes cannot show. This takes 32 servers of two cores, and four drivers.
