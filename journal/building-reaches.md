@@ -17,7 +17,8 @@ The floor is the CPU: nothing in those handlers needs the one before to have end
 | Passing, of reaches and of holders by readers | `gate/passing.rs`, `gate/holders.rs` | 6 |
 | Bars, and a draft's reservation of a target | `gate/line.rs` | 7 |
 | Votes | `gate/votes.rs` | 8 |
-| Knocks that reserve a reach | `gate/reaches.rs`, `gate/knocks.rs` | 10 |
+| Knocks and intents | `gate/intents.rs`, `gate/knocks.rs` | 10 |
+| Premises | `gate/reaches.rs`, `gate/ranks.rs` | 12 |
 
 Depth is left out. A callee is *brief* or it is everything, so a letter reaches only its target, every use of another object is a change, and no answer relies on a route.
 That also settles clause 10's first part: every deadlock has a brief letter in it, which has done nothing and can be refused.
@@ -26,28 +27,56 @@ That also settles clause 10's first part: every deadlock has a brief letter in i
 
 | The model | The product | Why |
 |---|---|---|
-| A handler keeps only its reach ahead | It also keeps its *premises*: what it has used of its state and stores. No one who clashes with those may end before it. | See below. |
 | One mechanism, with a flag for light handlers | A handler with one letter keeps its stored roles, its walk and its followers, in the same list of ranks | A world that is rolling from 0.3.0 must store those roles, and must keep those handlers fast. Beside reaches, a light handler's whole reach is compared once, at its first turn. |
 | Only handlers with one letter have the exceptions | Any handler has them for its last letter and its closing views, once no older reach clashes | So it was in 0.3.0, and a delete or a holder need not wait for that letter |
-| What has been used is kept for ended handlers too | One rank is sealed: no one passes a handler that another has ended after | It needs no memory, and keeps real time. Otherwise one client's second write could count as earlier than its first. |
+| What has been used is kept for ended handlers too | Whoever ends is put as early as its uses allow, and that rank is sealed: no one later goes before it | It needs no memory, and keeps real time. Otherwise one client's second write could count as earlier than its first. |
 | Every draft asks | A reader guesses for its one call. Any other draft asks only if its object is in use, and otherwise holds. | A quiet object pays no round trip for a queue that it does not have |
-| A knocker keeps its rank | It takes a new one when it stands, and reserves only what it will keep | To reserve its first turn's uses made `served += 1` before two writes go once in a round trip |
 | A first turn that keeps only counts does not knock | It knocks | A callee that cannot pass waits for a count too. Twin portals got `conflict` after an effect. |
-| A trade's vote waits for older reaches | Only for older letters. A refusal that came early is asked for again. | Among 15,000 buyers, two of every 150 are the same, and each such pair would stop all younger trades for a round trip |
+| A trade's vote waits for older reaches | Only for older letters, and for calls that older handlers may yet make to that party. A refusal that came early is asked for again. | Among 15,000 buyers, two of every 150 are the same, and each such pair would stop all younger trades for a round trip |
 | A handler may take a rank after a sleep | It holds | The guard against lost updates is off for a handler that has let go |
 
-### Premises
+## Premises
 
-The model's judge orders only the handlers of one object. An existing case has an outsider too: a hall reads its dues, and then asks each member what it has paid. A member calls the hall to raise the dues, hears the answer, and marks itself as paid.
+The model's first judge ordered only the handlers of one object. An existing case has an outsider too: a hall reads its dues, and then asks each member what it has paid. A member calls the hall to raise the dues, hears the answer, and marks itself as paid.
 Under the modelled rule that call stood at once, as younger, and the roll then saw a payment whose credit it had missed. Version 0.3.0 kept the call out, since the holder had read the dues.
 
 | Option | Result |
 |---|---|
 | Keep past uses from everyone, as a sharer does | Right, but any handler that counts before it waits goes one at a time |
 | Let the younger handler end, and hold back its answer | A deadlock through that answer has no letter to refuse. Not built. |
-| Keep past uses only from those who would *end* first, and leave out numbers that the handler has set | Chosen. Younger reaches overlap, and end in order. |
+| Keep past uses only from those who would *end* first, and leave out numbers that the handler has set (19de8f09) | It broke 0.3.0's guarantee in silence, for an audit that resets the dues as it reads them. A later handler's first letter or send could also carry the news. |
+| No one changes a part that the handler has only read. A younger reach may use a part that it has changed, but neither sends nor ends first. | Chosen. Handlers that draw tickets overlap, and end in order. |
 
-A number that a handler has read and set is taken for a count. So an outsider can still carry news of a later change of that number to an object that the handler has yet to use. The manual says so.
+The exception for numbers had been made because a premise makes a first turn knock, and a knock then reserved a rank. With intents, that costs one round trip and no throughput.
+A one-turn handler that uses the ticket's field waits for all open handlers, as it did in 0.3.0.
+
+What remains is what the manual calls half done. A younger handler's emits, letters and changed state can be seen while an older one that has changed the same field is still open.
+
+## Knocks
+
+| Option | Result |
+|---|---|
+| A knocker keeps its rank, with its first turn's uses, as first modelled | `served += 1` before two writes went once in a round trip |
+| It reserves a rank for what it will keep, and takes a new one as it stands (d24fc409) | Younger handlers waited for a draft that would then stand behind them. That gave a deadlock and a needless `conflict`, each mended by a special case. |
+| It bars later drafts while it knocks | Tracers do not follow bars, so a callee behind a bar would wait until the knock was overdue. Not built. |
+| It leaves an *intent*, which only later knocks wait for | Chosen. The opening of `gate/intents.rs` has the argument against deadlock. |
+
+A draft keeps its answer while it waits in the line, so a chance clash costs no second knock. The first knock from elsewhere takes such an intent away. After four knocks a draft takes the gate, so it cannot starve.
+A first knock goes out beside the survey, and keeps back its client's later events as a question does. Otherwise one client's tickets came in the order of their targets' round trips.
+
+## What an independent attack found
+
+Each of these gave another result than 0.3.0, and each has a case in `reaches.test.luau`. The seeds had found none of them.
+
+| Symptom | Cause | Cure |
+|---|---|---|
+| An edition of one was minted twice | A handler with a reach read as one that has let go, so its count of its own items missed an unsaved mint | It reads as a holder does |
+| A record showed a balance with an older handler's loan taken out | A sum that was put in a store's live table, or kept through a sleep, stayed a count | Whatever is put in a table is read, and a reach that may sleep has no counts |
+| An audit saw half of a move | It let go for views in a loop | Only plain views are closing views, as in 0.3.0 |
+| A teller totalled a pot without an accepted bid | A younger handler's send left at once | See [premises](#premises) |
+| A callee's burn failed, and a younger trade got the item | The trade's vote had been fetched early | A vote waits for older calls to its party |
+| Two guilds that gave to each other got `conflict`, if either had a timer | Each tick sealed all ranks, so no write could pass | An ended turn is put as early as its uses allow |
+| A callee's `_init` could not call back | Its owner said "brief" while the start ran | It says so only once the start has ended |
 
 ## What failed first
 
@@ -86,4 +115,4 @@ These are from a development build on a busy machine, with 40 ms between nodes, 
 
 Seeds 1 to 300 had 3,029 reaches, 382 turns that waited in rank, 556 turns that passed a reach and 27 readers that passed. Every promise held.
 With the comparison of a later turn against older ranks taken out, three cases of `reaches.test.luau` fail. That mistake has not been tried on the seeds.
-The seeds found neither the deadlock at the board nor the circle between crowds. Older Luau cases did, so knocks that reserve a reach are the part to attack first.
+The seeds found neither the deadlock at the board nor the circle between crowds. Older Luau cases did.

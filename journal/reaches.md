@@ -137,13 +137,14 @@ Ranks make no deadlock within an object. Between objects, three things apply.
 **A callee must not wait in rank behind a deep handler.** If any older open handler has a deep letter, out or ahead, a called handler's first turn stands only if its code ahead clashes with no older reach either.
 Then every deadlock contains a letter that has done nothing, and can be refused.
 
-**Knocks.** A first turn knocks if it ends in one letter, is no reader's, and would keep more than counts of its own object. It takes its rank, and reserves its uses, its letter's reach and its code ahead.
-The target answers once no handler there has reserved a part against the callee's. The turn then runs again, and stands. A call back does not knock, nor does a letter to an object that waits for this handler.
+**Knocks.** A first turn knocks if it ends in one letter, is no reader's, and would keep premises, or more than counts of its own object. One that would keep everything takes its rank first.
+Any other takes no rank, and leaves an *intent* of what it would keep. The target answers once no handler there keeps a part against the callee's, or intends to. The turn then runs again like any draft's.
+Only knocks wait for an intent. A knock takes away the intent of a draft that waits at its own object, which must then knock anew. A call back does not knock, nor does a letter to an object that waits for this handler.
 
 **Tracers** follow one wait of each handler: its first letter, the head of its lane, the oldest reach in its way, the first bar, or the rival that keeps its knock waiting. In a cycle they apply the first remedy that suits any member:
 
 1. A barred draft ignores bars from now on.
-2. A knocker lets go, **if the cycle waits for its reach**, and not for its place in a lane or for its answer.
+2. A knocker lets go, **if the cycle waits for its rank or its intent**, and not for its place in a lane or for its answer.
 3. A reader's letter is refused, and the reader starts again.
 4. Any other letter that has done nothing is refused with `conflict`.
 5. What is left has a callee that has slept. It lasts until a timeout, as today.
@@ -154,6 +155,15 @@ Each turn logs the rank, whether the handler is light or a reader, its letters' 
 So a new owner takes everything as used by the handlers that it inherits, and no one passes them.
 
 A sleep ends the rank. The handler comes back as a draft, and asks again. A deploy leaves open handlers their code, and reaches are names, so they bind new code too.
+
+### 12. Premises
+
+What a handler has used of its own object's state is its *premise*, unless the handler is light. Premises are logged.
+
+- No younger turn changes a premise that the handler has only read.
+- No younger handler that has clashed with a premise ends first. A light one does not even stand, since its later turn is not compared again.
+
+Without this clause the order of handlers is still right. But a younger handler's client could act on its answer at an object that the older one has yet to use. A scenario's `Reaction` is such a client.
 
 ## What the model broke
 
@@ -183,9 +193,9 @@ To give the waiting callee a `conflict` would end a handler half-way, which the 
 
 | Check | Result |
 |---|---|
-| Planted mistakes | 59, each with a case that the rule passes and the mistake fails |
-| Shapes that must overlap | 13, among them two writes, a common bank, loops, `world.all`, a quote and a sale, a sale and a write, and counts two and three deep |
-| Drawn scenarios | Seeds 0 to 55,000 gave 68 million states and no counter-example. 1,705 of them had over 30,000 states, and were not finished. |
+| Planted mistakes | 66, each with a case that the rule passes and the mistake fails |
+| Shapes that must overlap | 14, among them two writes, a common bank, loops, `world.all`, a quote and a sale, a sale and a write, and counts two and three deep |
+| Drawn scenarios | Before premises and intents, seeds 0 to 55,000 gave 68 million states and no counter-example. 1,705 of them had over 30,000 states, and were not finished. |
 
 A scenario has two or three events on four objects, and at most one timeout, failover and deploy. The judge puts two handlers of one object in order whenever their uses clash, at any object, and requires that to make no cycle.
 That is stricter than comparing results, since every use counts as seen. Uses under a letter that has timed out are left out.
