@@ -707,7 +707,7 @@ A second reader, who wrote none of these, accepts all four.
 | Test | What changed |
 |---|---|
 | `a_note_says_why_a_handler_goes_one_at_a_time`, now in the engine's `reach.rs` | Eight of its handlers wait more than once, loop or use `world.all`, and now go side by side or have another reason. Twenty-two cases are new. |
-| The guilds' generator | One guild in three has nearly only brief callees, so that reaches overlap. Each seed therefore draws another guild. The checker is unchanged. |
+| The guilds' generator | One guild in three has nearly only brief callees, so that reaches overlap. One in two also has a reader, and a holder that it can pass. Each seed therefore draws another guild. The checker is unchanged. |
 | Three cases of the model: "a passer would see what a younger handler has done", "a reach grows back around a callee", and `KnockersHold` | Premises hid the first two mistakes, so those cases use the items in place of a field. Knockers that never let go now hang, and no longer give `conflict`, so that case is among the hangs. |
 | `crates/rule/tests/hold.rs` | Deleted with the model of holds, which the product no longer follows |
 | "a leaf that a deploy makes get and set loses no update in silence" | Its six handlers now overlap, so the deploy can fail them all with `conflict`, which the test allows. Six more follow, so that there are still updates to lose. |

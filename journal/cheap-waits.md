@@ -56,7 +56,7 @@ The plan was that a tail logs no suspension, and that its letter names the clien
 - A failure is raised by the script, with its line and its stack. That needs its notes.
 - Reads of the target must wait for the receipt. That needs its claim.
 
-With those, the letter carries nearly the whole record. So commit 91bd4042, on the branch `state-tail-record`, gave a tail a short record and a short row, which anything unusual widened into the whole one.
+With those, the letter carries nearly the whole record. So commit 91bd4042, a design that lost, gave a tail a short record and a short row, which anything unusual widened into the whole one.
 It saved 1,955 instructions, or 2.8%, on 3% of the mix. It cost a new effect, and a second table that snapshots, cuts, splits and takeovers had to know of. It was measured, and not run through faults.
 The whole suspension and its `Finish` cost about 5,000, so no form of this reaches the estimate of 24,000.
 

@@ -228,7 +228,8 @@ impl<'a> Walk<'a> {
         }
         let handlers = self.stack.kept(&self.run.handlers).table();
         let member = handlers.and_then(|handlers| look_up(self.stack, handlers, name)).ok_or(Unshown::Code)?;
-        Ok(if member.is_nil() && self.is(key, Known::Creator) { self.computed() } else { Held::of(member) })
+        // The host supplies some members itself, such as `creator`.
+        Ok(if member.is_nil() { self.computed() } else { Held::of(member) })
     }
 
     /// Any key of a table, and any value.

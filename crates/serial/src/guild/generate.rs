@@ -23,7 +23,11 @@ impl Guild {
         }
         let count = rng.usize(1..=4);
         let mut author = Author { favours_reaches: rng.u8(..3) == 0, rng, lines: 0 };
-        let handlers = (0..count).map(|_| author.handler()).collect();
+        let mut handlers = Vec::from_iter((0..count).map(|_| author.handler()));
+        if author.rng.bool() {
+            handlers.extend(author.key_check());
+        }
+        let count = handlers.len();
         let mut guild = Guild { ids: (0..OBJECTS).map(name).collect(), next, handlers, visits: Vec::new() };
         let mut free_bits = BTreeMap::new();
         while guild.visits.len() < most_visits {
@@ -107,6 +111,11 @@ impl Author<'_> {
             acts.insert(at, act);
         }
         self.lines(acts)
+    }
+
+    /// A reader, and a handler that it can often pass: one whose callee is brief, and whose next target is unknown.
+    fn key_check(&mut self) -> [Vec<Line>; 2] {
+        [self.lines([View(Cast(0))]), self.lines([Write(Answer(0)), Write(Cast(1))])]
     }
 
     fn shape(&mut self) -> Vec<Act> {
