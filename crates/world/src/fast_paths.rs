@@ -28,10 +28,13 @@ pub enum FastPath {
     ReplicaHit,
     Prefetch,
     PlainTurn,
+    FurtherReceipt,
+    ChangedWaits,
+    Tail,
 }
 
 /// In the order of the variants.
-const NAMES: [&str; FastPath::PlainTurn as usize + 1] = [
+const NAMES: [&str; FastPath::Tail as usize + 1] = [
     "sales",
     "sales committed as one row",
     "calls that kept a sale",
@@ -56,6 +59,9 @@ const NAMES: [&str; FastPath::PlainTurn as usize + 1] = [
     "replica hits",
     "prefetches",
     "plain turns",
+    "receipts taken with an earlier one",
+    "records of changed waits",
+    "tails",
 ];
 
 /// How often each path was taken.

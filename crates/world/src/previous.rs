@@ -97,3 +97,9 @@ pub fn lacks_attendance(format: Format) -> bool {
 pub fn sends_whole_states(format: Format) -> bool {
     format <= PREVIOUS
 }
+
+/// Format 8 has no `Effect::GoOn`, so each record of a handler has all its waits.
+#[inline]
+pub fn logs_all_waits(format: Format) -> bool {
+    format <= PREVIOUS
+}

@@ -116,6 +116,16 @@ impl Ties {
 }
 
 impl Progress {
+    /// Where the wait for this call is. Between pieces of work, waits are nearly always in the order of their tickets.
+    #[inline]
+    pub fn position_of(&self, ticket: Ticket) -> Option<usize> {
+        if self.waits.last()?.ticket == ticket {
+            return Some(self.waits.len() - 1);
+        }
+        let sorted = self.waits.binary_search_by_key(&ticket, |wait| wait.ticket).ok();
+        sorted.or_else(|| self.waits.iter().rposition(|wait| wait.ticket == ticket))
+    }
+
     /// Every time that it has on its shard's clock. A backup counts them from its cut.
     pub fn times_ms(&mut self) -> impl Iterator<Item = &mut u64> {
         let of_delivery = self.ties.as_mut().and_then(|ties| Some(&mut ties.delivery.as_mut()?.gives_up_ms));

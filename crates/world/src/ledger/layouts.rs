@@ -9,6 +9,7 @@ use lanternfall_model::deliveries::Delivery;
 use lanternfall_model::serial::Serial;
 use lanternfall_script::Ticket;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use smallvec::SmallVec;
 use std::num::NonZeroU64;
 use std::sync::Arc;
 
@@ -38,7 +39,7 @@ enum Reach {
     },
     /// Only this and the next are written.
     Whole(Whole),
-    Detailed(Whole, Vec<Detail>),
+    Detailed(Whole, Details),
 }
 
 /// All that a new owner needs.
@@ -51,9 +52,9 @@ struct Whole {
     claim: Option<Arc<Claim>>,
     callers: Option<Arc<Callers>>,
     offerer: Offerer,
-    standing: Box<Standing>,
+    standing: Standing,
     /// Each wait's `receipt`, `timeout_ms` and `is_rest`.
-    of_waits: Vec<(Option<Receipt>, u64, bool)>,
+    of_waits: SmallVec<[(Option<Receipt>, u64, bool); 1]>,
 }
 
 /// The parts of `Terms`, `Ties` and `Progress` that format 8 began with.
@@ -67,6 +68,9 @@ struct Standing {
     delivery: Option<Box<Delivery>>,
     slept_ms: Vec<u64>,
 }
+
+/// Every handler has a serial, and most have nothing else.
+type Details = SmallVec<[Detail; 1]>;
 
 /// What only a few handlers have. A new field of `Progress` becomes a new kind, at the end.
 #[derive(Serialize, Deserialize)]
@@ -82,10 +86,10 @@ enum Detail {
 
 impl Whole {
     /// Completes `waits`, and gives the rest.
-    fn unpack(self, details: Vec<Detail>, waits: &mut [Wait]) -> Progress {
+    fn unpack(self, details: Details, waits: &mut [Wait]) -> Progress {
         let Whole { had_effect, trace, is_replaced, is_closing, claim, callers, offerer, standing, of_waits } = self;
         let Standing { stay, due_ms, client_controls_object, is_exempt, frees_key_on_failure, delivery, slept_ms } =
-            *standing;
+            standing;
         for (wait, logged) in waits.iter_mut().zip(of_waits) {
             (wait.receipt, wait.timeout_ms, wait.is_rest) = logged;
         }
@@ -119,29 +123,25 @@ impl Serialize for Progress {
         let Terms { stay, is_stay_unnamed, due_ms, client_controls_object, is_exempt, patience } = terms;
         let Ties { frees_key_on_failure, delivery, refused } = ties.as_deref().cloned().unwrap_or_default();
 
-        let refused =
-            refused.into_iter().map(|RefusedCall { ticket, to, place }| Detail::Refused { ticket, to, place });
-        let mut details = Vec::from_iter(refused);
-        details.extend((stay.is_some() && is_stay_unnamed).then_some(Detail::UnnamedStay));
-        details.extend(match patience {
-            Patience::Never => None,
-            Patience::IfDrawn => Some(Detail::PatientIfDrawn),
-            Patience::Always => Some(Detail::Patient),
-        });
-        details.extend(viewed_spawns.iter().cloned().map(Detail::ViewedSpawn));
-        details.extend(successor.clone().map(Detail::Successor));
-        details.extend(serial.map(Detail::Serial));
+        let mut details = Details::new();
+        for RefusedCall { ticket, to, place } in refused {
+            details.push(Detail::Refused { ticket, to, place });
+        }
+        if stay.is_some() && is_stay_unnamed {
+            details.push(Detail::UnnamedStay);
+        }
+        match patience {
+            Patience::Never => {}
+            Patience::IfDrawn => details.push(Detail::PatientIfDrawn),
+            Patience::Always => details.push(Detail::Patient),
+        }
+        viewed_spawns.iter().for_each(|spawn| details.push(Detail::ViewedSpawn(spawn.clone())));
+        successor.iter().for_each(|script| details.push(Detail::Successor(script.clone())));
+        serial.into_iter().for_each(|serial| details.push(Detail::Serial(serial)));
 
         let (claim, callers, slept_ms) = (claim.clone(), callers.clone(), slept_ms.clone());
-        let standing = Box::new(Standing {
-            stay,
-            due_ms,
-            client_controls_object,
-            is_exempt,
-            frees_key_on_failure,
-            delivery,
-            slept_ms,
-        });
+        let standing =
+            Standing { stay, due_ms, client_controls_object, is_exempt, frees_key_on_failure, delivery, slept_ms };
         let of_waits = waits.iter().map(|wait| (wait.receipt, wait.timeout_ms, wait.is_rest)).collect();
         let whole = Whole { had_effect, trace, is_replaced, is_closing, claim, callers, offerer, standing, of_waits };
         let reach = if details.is_empty() { Reach::Whole(whole) } else { Reach::Detailed(whole, details) };
@@ -166,7 +166,7 @@ impl<'de> Deserialize<'de> for Progress {
             Reach::Gate { had_effect, trace, is_replaced, is_closing, claim, callers } => {
                 Progress { trace, is_replaced, is_closing, claim, callers, ..plain(had_effect) }
             }
-            Reach::Whole(whole) => whole.unpack(Vec::new(), &mut waits),
+            Reach::Whole(whole) => whole.unpack(Details::new(), &mut waits),
             Reach::Detailed(whole, details) => whole.unpack(details, &mut waits),
         };
         Ok(Progress { waits, locks, offer_used, ..rest })

@@ -255,7 +255,8 @@ impl Unheard {
     /// The same for the earlier gets of its object.
     pub fn overtake_gets(&mut self, at: usize) -> Vec<(u64, Outcome)> {
         let (mut overtaken, own) = (Vec::new(), self.all[at].seq);
-        let Some(object) = self.all[at].object.or(self.all[at].got) else { return overtaken };
+        let object = self.all[at].object.or(self.all[at].got).filter(|_| !self.gets.is_empty());
+        let Some(object) = object else { return overtaken };
         self.gets.remove(&(object, own));
         while let Some(&(_, seq)) = self.gets.range((object, 0)..(object, own)).next_back() {
             self.gets.remove(&(object, seq));

@@ -11,7 +11,7 @@ use crate::owner::memory::budget::SMALL_OUTCOME_BYTES;
 use crate::owner::running::durable::Logged;
 use crate::owner::running::handlers::Handler;
 use crate::owner::running::turn::{Actions, Turn, Waiting};
-use lanternfall_model::Packed;
+use lanternfall_model::{Error, Packed};
 use lanternfall_script::{self as script, Engine, TurnEnd};
 
 impl Owner {
@@ -30,30 +30,36 @@ impl Owner {
 
     /// Runs the first turn, and returns the cost.
     #[inline(always)]
-    pub(super) fn run_plainly(&mut self, mut turn: Turn, engine: &mut Engine, cx: &mut Context) -> u64 {
-        self.count_start(&turn, cx);
-        turn.recall.borrow_room(&mut self.running.handlers.room_for_calls);
-        let actions = &mut Actions::new(Waiting::Pauses, 0);
-        if !self.lend_object(&mut turn, actions) {
-            return self.go_on_as_handler(turn, |owner, handler| owner.first_turn(handler, engine, cx));
+    pub(super) fn run_plainly(&mut self, slot: &mut Option<Turn>, engine: &mut Engine, cx: &mut Context) -> u64 {
+        let (Some(turn), actions) = (slot.as_mut(), &mut Actions::new(Waiting::Pauses, 0)) else { return 0 };
+        self.count_start(turn, cx);
+        if !self.lend_object(turn, actions) {
+            return self.go_on_as_handler(slot, |owner, handler| owner.first_turn(handler, engine, cx));
         }
-
-        let (mut host, script, event) = self.host(&mut turn, actions, cx);
+        turn.recall.borrow_room(&mut self.running.handlers.room_for_calls);
+        let (mut host, script, event) = self.host(turn, actions, cx);
         let script::Turn { end, cost, looks, has_drawn } = engine.start(script, event, &mut host);
-        self.count_run(&mut turn, cost + std::mem::take(&mut actions.cost), has_drawn, cx);
+        self.count_run(turn, cost + std::mem::take(&mut actions.cost), has_drawn, cx);
         let cost = std::mem::take(&mut self.running.handlers.cost);
         match end {
             TurnEnd::Finished { result, patch, .. }
-                if looks.is_none() && self.has_met_nothing(&turn, &result, actions) =>
+                if looks.is_none() && self.has_met_nothing(turn, &result, actions) =>
             {
-                self.finish_plainly(turn, (result, patch), actions, cx);
+                let logged_before = self.books.unsaved_bytes();
+                let (ended, rests_on) = (self.finish_plainly(turn, (result, patch), actions, cx), turn.rests_on.get());
+                if let Err(error) = ended {
+                    self.go_on_as_handler(slot, |owner, handler| owner.fail(handler, error, None, cx));
+                }
+                if self.books.unsaved_bytes() != logged_before {
+                    self.books.rest_on(rests_on);
+                }
                 cost
             }
             end => {
                 let close = |owner: &mut Owner, handler: &mut Handler| {
                     owner.rule_and_record(handler, (end, looks), actions, engine, cx)
                 };
-                cost + self.go_on_as_handler(turn, close)
+                cost + self.go_on_as_handler(slot, close)
             }
         }
     }
@@ -69,36 +75,33 @@ impl Owner {
             && (result.bytes().len() < SMALL_OUTCOME_BYTES / 2 || turn.start.event.from.is_none() && !has_key())
     }
 
+    /// Records the turn and ends its handler, or does neither.
     #[inline(always)]
-    fn finish_plainly(&mut self, mut turn: Turn, ended: (Packed, Packed), actions: &mut Actions, cx: &mut Context) {
-        self.put_out_prints(&turn, actions, cx);
-        let logged_before = self.books.unsaved_bytes();
-        let committed = self.commit_last_turn(&mut turn, ended, Logged::Nothing, actions, cx);
-        let rests_on = turn.rests_on.get();
-        match committed {
-            Ok(reply) => {
-                cx.link.witness.note_path(FastPath::PlainTurn);
-                let outcome = self.last_word(&mut turn, Ok(reply), cx);
-                self.forget_latest(&turn);
-                self.tell_trigger(&turn.start, None, cx);
-                if let Some(origin) = turn.start.origin.take() {
-                    self.answer(origin, outcome, (!turn.progress.had_effect).then_some(turn.needs), cx);
-                }
-                turn.recall.forget();
-                turn.recall.return_room(&mut self.running.handlers.room_for_calls);
-            }
-            Err(error) => _ = self.go_on_as_handler(turn, |owner, handler| owner.fail(handler, error, None, cx)),
+    fn finish_plainly(
+        &mut self,
+        turn: &mut Turn,
+        ended: (Packed, Packed),
+        actions: &mut Actions,
+        cx: &mut Context,
+    ) -> Result<(), Error> {
+        self.put_out_prints(turn, actions, cx);
+        let reply = self.commit_last_turn(turn, ended, Logged::Nothing, actions, cx)?;
+        cx.link.witness.note_path(FastPath::PlainTurn);
+        let outcome = self.last_word(turn, Ok(reply), cx);
+        self.forget_latest(turn);
+        self.tell_trigger(&turn.start, None, cx);
+        if let Some(origin) = turn.start.origin.take() {
+            self.answer(origin, outcome, (!turn.progress.had_effect).then_some(turn.needs), cx);
         }
-        if self.books.unsaved_bytes() != logged_before {
-            self.books.rest_on(rests_on);
-        }
+        turn.recall.give_room_back(&mut self.running.handlers.room_for_calls);
+        Ok(())
     }
 
     /// Returns the cost of `work`.
     #[inline(never)]
-    fn go_on_as_handler(&mut self, mut turn: Turn, work: impl FnOnce(&mut Owner, &mut Handler)) -> u64 {
-        turn.recall.return_room(&mut self.running.handlers.room_for_calls);
-        let mut handler = Box::new(Handler::new(turn));
+    fn go_on_as_handler(&mut self, turn: &mut Option<Turn>, work: impl FnOnce(&mut Owner, &mut Handler)) -> u64 {
+        let mut handler = Handler::around(turn);
+        handler.recall.return_room(&mut self.running.handlers.room_for_calls);
         let cost = self.do_piece(&mut handler, work);
         if !handler.has_ended() {
             self.keep(handler);

@@ -1,22 +1,18 @@
 //! Gives each letter's receipt to the handler or the reply that waits for it.
 
-use crate::Shortcut;
 use crate::context::Context;
 use crate::ledger::{Awaited, Receipt, Wait};
 use crate::owner::Owner;
-use crate::owner::running::handlers::Handler;
+
 use crate::owner::running::inherited;
 use crate::owner::running::refusals::for_good;
 use crate::owner::triggers::replies::timer_of;
-use crate::sessions::Address;
+
 use crate::tickets::NO_HANDLER;
 use lanternfall_model::messages::Purpose;
 use lanternfall_model::protocol::{Op, Outcome, Reply};
 use lanternfall_model::{Cause, Packed};
-use lanternfall_script::{self as script, Answered, Engine};
-
-/// How long a client may take a shortcut. `callers::shortcuts` says why.
-const SHORTCUT_MS_MAX: u64 = 1_250;
+use lanternfall_script::Answered;
 
 fn version_after(outcome: &Outcome) -> Option<u64> {
     if let Ok(Reply::Result { version, .. } | Reply::Drawn { version, .. }) = outcome { Some(*version) } else { None }
@@ -114,26 +110,6 @@ impl Owner {
             // If that turn fails, the letter goes again and gets the same receipt.
             None if is_opening => {}
             None => self.remove_letter(number, cx),
-        }
-    }
-
-    /// A handler's turn has been recorded, and has left its object at `version`.
-    #[inline]
-    pub(super) fn offer_shortcut(&mut self, handler: &Handler, frame: &script::Handler, version: u64, engine: &Engine) {
-        let progress = &handler.progress;
-        let ([wait], Some(origin), Some(_)) = (&progress.waits[..], &handler.start.origin, handler.session) else {
-            return;
-        };
-        // A key could keep another outcome, and the client's next event must not find this handler in its way.
-        let is_free = origin.key.is_none() && handler.is_all_in_its_letter() && progress.locks.is_empty();
-        let Some(number) = wait.letter.filter(|_| is_free) else { return };
-        let Some(returns_answer) = engine.returns_after(frame) else { return };
-        let address = self.callers.sessions.by_id.get(&origin.session).map(|session| session.address);
-        if let Some(Address::Client(client)) = address {
-            let (shard, seq, within_ms) =
-                (self.books.shard, origin.seq, SHORTCUT_MS_MAX.min(wait.timeout_ms / 2) as u32);
-            let shortcut = Shortcut { client, shard, seq, version, within_ms, returns_answer };
-            self.letters.shortcuts.insert(number, shortcut);
         }
     }
 }
