@@ -103,3 +103,9 @@ pub fn sends_whole_states(format: Format) -> bool {
 pub fn logs_all_waits(format: Format) -> bool {
     format <= PREVIOUS
 }
+
+/// Format 8 has no `Effect::Tail`.
+#[inline]
+pub fn lacks_tails(format: Format) -> bool {
+    format <= PREVIOUS
+}

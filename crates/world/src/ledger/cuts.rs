@@ -34,7 +34,7 @@ impl Ledger {
     }
 
     pub(super) fn keep_cut(&mut self, take: u64, slot: Slot) {
-        let ledger = Arc::new(Ledger { cuts: Vec::new(), ..self.clone() });
+        let ledger = Arc::new(Ledger { cuts: Vec::new(), ..self.widened().into_owned() });
         self.cuts.push(Cut { take, slot, ledger });
     }
 }

@@ -32,7 +32,7 @@ impl Ledger {
             is_restoring: _, restored_ms: _, is_untrimmed: _,
             // These are worked out from the rest.
             key_use: _, bare_names: _, attachments: _, sizes: _, store_sizes: _, undelivered_sizes: _, failed_sizes: _,
-            refused_senders: _, totals: _,
+            refused_senders: _, tails: _, totals: _,
         } = self;
         Exported { objects, keys, verdicts, outbox, handlers }
     }

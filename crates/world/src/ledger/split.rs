@@ -16,6 +16,7 @@ impl Ledger {
     /// They keep the revision, the clock, the scripts, the committed holds and every session, so versions go on rising, timers keep
     /// their times, and a resend finds its outcome on either side.
     pub(super) fn split_off(&mut self, shard: ShardId, first_slot: Slot) -> Option<Ledger> {
+        self.widen_tails();
         (self.splits, self.is_untrimmed) = (self.splits.checked_add(1)?, true);
         let cuts = self.cuts.extract_if(.., |cut| cut.slot >= first_slot).collect();
         let upper = Ledger { shard, first_slot, cuts, ..self.clone() };
@@ -49,7 +50,7 @@ impl Ledger {
             first_slot, last_slot, objects, state_versions, stores, undelivered, stays, sensors, told, plans, holds,
             handlers, outbox, verdicts, keys,
             // `split_off` has set these.
-            shard: _, splits: _, cuts: _, is_untrimmed: _,
+            shard: _, splits: _, tails: _, cuts: _, is_untrimmed: _,
             // Both halves keep these whole.
             map_version: _, revision: _, clock_ms: _, unix_ms: _, calendar: _, kinds: _, scripts: _, sessions: _,
             also_heard: _, committed: _, history: _, departed: _, baseline: _, is_restoring: _, restored_ms: _,

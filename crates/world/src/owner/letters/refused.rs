@@ -119,7 +119,7 @@ impl Owner {
     #[cold]
     pub(in crate::owner) fn log_places(&mut self, handler: u64, cx: &Context) {
         let places = Vec::from_iter(self.letters.refused.calls_of(handler));
-        if self.books.handlers.get(&handler).is_some() {
+        if self.books.saved_handler(handler).is_some() {
             self.amend_progress(handler, |progress| progress.ties.get_or_insert_default().refused = places, cx);
         }
     }

@@ -132,7 +132,7 @@ impl Owner {
         handlers.check_scenes(findings);
         handlers.check_alarms(self.books.now_ms, findings);
         handlers.check_locks(&dormant, findings);
-        handlers.check_log(&self.books, findings);
+        handlers.check_log(&self.books.widened(), findings);
         self.check_gates(resumes, findings);
         self.check_lanes(findings);
         self.check_charges(findings);

@@ -6,9 +6,10 @@
 use crate::Shortcut;
 use crate::context::Context;
 use crate::fast_paths::FastPath;
-use crate::ledger::{Awaited, Wait};
+use crate::ledger::{Awaited, Effect, SavedTail, Wait};
 use crate::owner::Owner;
 use crate::owner::memory::budget::SMALL_OUTCOME_BYTES;
+use crate::owner::running::durable::Logged;
 use crate::owner::running::handlers::Handler;
 use crate::sessions::Address;
 use lanternfall_model::{Packed, Value};
@@ -44,6 +45,24 @@ impl Owner {
             let (shard, seq, within_ms) = (self.books.shard, origin.seq, SHORTCUT_MS_MAX.min(timeout_ms / 2) as u32);
             self.letters.shortcuts.insert(letter, Shortcut { client, shard, seq, version, within_ms, returns_answer });
         }
+    }
+
+    /// Gives a tail that is in no log yet its short record, if that can say all. Says whether it has.
+    #[inline]
+    pub(super) fn log_tail(&mut self, handler: &mut Handler, cx: &Context) -> bool {
+        let is_clients = handler.start.event.from.is_none() && handler.start.origin.is_some();
+        if !is_clients || handler.is_durable() || crate::previous::lacks_tails(cx.link.format) {
+            return false;
+        }
+        self.serial_of(handler, cx);
+        let Some(tail) = SavedTail::of(handler.id, &handler.start, &handler.notes, &handler.progress) else {
+            return false;
+        };
+        self.keep_script(&handler.script, cx);
+        self.log_session(handler.start.origin.as_ref().expect("it is a client's"), cx);
+        handler.logged = Logged::UpTo(handler.notes.len());
+        self.record(Effect::Tail(tail), cx);
+        true
     }
 
     /// Ends a tail whose receipt says what it will return. Says whether it has.
