@@ -109,7 +109,9 @@ impl Owner {
     /// earlier events have gone would only be undone.
     pub(super) fn go_on_if_answered(&mut self, id: u64) {
         let handler = &self.running.handlers.by_id[&id];
-        if handler.inquiry().is_some() {
+        // One that will hold needs no answer to its knock, since it must knock anew.
+        let will_hold = || handler.survey().is_some_and(|it| it.answers.values().any(|answer| *answer == Some(false)));
+        if handler.is_asking() || (handler.open_knock().is_some() && !will_hold()) {
             return;
         }
         let (key, place) = (key(&handler.start), handler.place());

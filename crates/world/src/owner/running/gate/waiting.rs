@@ -332,7 +332,8 @@ impl Owner {
             && handler
                 .is_some_and(|id| gate.holders.is_only_a_draft(id) || self.running.handlers.by_id[&id].has_reserved());
         // Only a wait that its script's author cannot see keeps its client's later requests back.
-        let waits_in_rank = matches!((blocker, need), (Blocker::Ranked(_), Need::Turn { keeps: Keeps::Reach, .. }));
+        let waits_in_rank = matches!(need, Need::Turn { keeps: Keeps::Reach, .. })
+            && (self.obstacle(gate, &asker, need).is_some() || gate.line.bar_before(place, need).is_some());
         let mut alarms = [due_ms, overdue_ms.filter(|_| !is_overdue), None, None];
         let (mut insists, mut knocks_long) = (false, false);
         if let Some(id) = handler {
