@@ -17,10 +17,20 @@ const PATIENCE: Duration = Duration::from_secs(30);
 /// Gives `settle` each call's lasting outcome. The calls must be safe to repeat.
 pub async fn bulk(
     client: &Client,
+    calls: impl Iterator<Item = Result<Call>>,
+    settle: impl FnMut(Call, Outcome) -> Result<()>,
+) -> Result<()> {
+    bulk_of(IN_FLIGHT.max(IN_FLIGHT_PER_NODE * client.map().nodes.len()), client, calls, settle).await
+}
+
+/// The same, with at most `in_flight` calls under way, for calls that take a node long.
+pub async fn bulk_of(
+    in_flight: usize,
+    client: &Client,
     mut calls: impl Iterator<Item = Result<Call>>,
     mut settle: impl FnMut(Call, Outcome) -> Result<()>,
 ) -> Result<()> {
-    let (mut pipeline, in_flight) = (client.pipeline(), IN_FLIGHT.max(IN_FLIGHT_PER_NODE * client.map().nodes.len()));
+    let mut pipeline = client.pipeline();
     let mut waiting: Map<u64, Call> = Map::default();
     let (mut outcomes, mut next_tag, mut progressed) = (Vec::new(), 0, Instant::now());
     loop {

@@ -47,23 +47,45 @@ impl Creators {
     }
 }
 
-/// The deploys of all scripts. Once creators are dealt, a script that only one creator's objects run is that
-/// creator's. Any other script is the operator's, where every object finds it.
-pub fn deploys(workload: &Workload, place: &Place, scripts: &Scripts) -> Result<Vec<Call>> {
-    let mut authors: Map<Name, Name> = Map::default();
-    for number in 1..=place.creators.count().map_or(0, |_| place.objects) {
-        let (_, create) = workload.object(number).with_context(|| format!("the workload's object {number}"))?;
-        let (Some(script), creator) = (create.script, create.creator.unwrap_or(OPERATOR.into())) else { continue };
-        let author = authors.entry(script).or_insert_with(|| creator.clone());
+/// Who deploys each script. Once creators are dealt, a script that only one creator's objects run is that creator's.
+/// Any other script is the operator's, where every object finds it.
+#[derive(Default)]
+pub struct Authors(Map<Name, Name>);
+
+impl Authors {
+    /// What this lane's share of all the objects says. The lanes of each of the `parts` see every object between them.
+    pub fn find(workload: &Workload, place: &Place, parts: usize) -> Result<Authors> {
+        let mut authors = Authors::default();
+        let objects = 1..=place.creators.count().map_or(0, |_| place.objects);
+        for number in objects.skip(place.lane / parts).step_by(place.lanes / parts) {
+            let (_, create) = workload.object(number).with_context(|| format!("the workload's object {number}"))?;
+            if let Some(script) = create.script {
+                authors.note(script, create.creator.unwrap_or(OPERATOR.into()));
+            }
+        }
+        Ok(authors)
+    }
+
+    pub fn join(shares: Vec<Authors>) -> Authors {
+        let mut all = Authors::default();
+        shares.into_iter().flat_map(|share| share.0).for_each(|(script, creator)| all.note(script, creator));
+        all
+    }
+
+    fn note(&mut self, script: Name, creator: Name) {
+        let author = self.0.entry(script).or_insert_with(|| creator.clone());
         if *author != creator {
             *author = OPERATOR.into();
         }
     }
-    let deploy = |(name, source): (&String, &String)| {
-        let author = authors.get(name.as_str()).map_or(OPERATOR, |author| author);
-        let acting_for = (author != OPERATOR).then(|| Principal::new(Role::Creator, author.into()));
-        let extra = acting_for.is_some().then(|| Box::new(Extra { acting_for, ..Extra::default() }));
-        Call { extra, ..Call::new(script_object_id(author, name), Op::Deploy { source: tidy(source) }) }
-    };
-    Ok(scripts.iter().map(deploy).collect())
+
+    /// This lane's share of the deploys.
+    pub fn deploys(&self, place: &Place, scripts: &Scripts) -> impl Iterator<Item = Call> {
+        scripts.iter().skip(place.lane).step_by(place.lanes).map(|(name, source)| {
+            let author = self.0.get(name.as_str()).map_or(OPERATOR, |author| author);
+            let acting_for = (author != OPERATOR).then(|| Principal::new(Role::Creator, author.into()));
+            let extra = acting_for.is_some().then(|| Box::new(Extra { acting_for, ..Extra::default() }));
+            Call { extra, ..Call::new(script_object_id(author, name), Op::Deploy { source: tidy(source) }) }
+        })
+    }
 }

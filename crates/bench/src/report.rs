@@ -43,7 +43,6 @@ pub struct Report {
     pub(crate) scripts: usize,
     pub(crate) creators: Option<u64>,
     pub(crate) clients: usize,
-    /// The first part's, which deploys.
     pub(crate) deploy_s: f64,
     pub(crate) fill_s: f64,
     pub(crate) began_unix_ms: u64,

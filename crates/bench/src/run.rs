@@ -1,9 +1,10 @@
 //! One run from start to end: deploy, fill, warm up, measure, audit.
 
 use crate::audit::Auditor;
+use crate::bulk::bulk_of;
 use crate::bystanders::Bystanders;
 use crate::census::{self, Census};
-use crate::creators::{self, Creators};
+use crate::creators::{Authors, Creators};
 use crate::drive::{Schedule, drive};
 use crate::lanes::{self, Lane, Lanes};
 use crate::meeting::{Meeting, Sums};
@@ -14,7 +15,7 @@ use crate::tally::Tally;
 use crate::workload::{self, Outline, Place, Scripts};
 use anyhow::{Context, Result, ensure};
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
-use lanternfall_client::{Call, Client, ClusterFile};
+use lanternfall_client::{Client, ClusterFile};
 use rustix::time::{ClockId, clock_gettime};
 use serde::{Deserialize, Serialize};
 use std::path::PathBuf;
@@ -31,8 +32,7 @@ const FEW_CLIENTS: usize = 16;
 /// A busy lane sends this often, and a quiet one sends each request when it is due.
 const BUSY_BATCH_MS: f64 = 1.0;
 const BUSY_RATE: f64 = 50_000.0;
-const DEPLOYS_AT_ONCE: usize = 200;
-const DEPLOY_TIMEOUT_MS: u32 = 30_000;
+const DEPLOYS_AT_ONCE_PER_NODE: usize = 50;
 
 /// Which of several driver processes this is.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -136,16 +136,21 @@ async fn conduct(settings: &Settings) -> Result<Report> {
     });
     let lanes = Lanes::start(folder, cluster, places).await?;
     lanes.each(async |lane| lane.workload.setup()).await?;
-    let (script_count, began) = (scripts.len(), Instant::now());
-    lanes.each(async move |lane| if lane.place.lane == 0 { deploy(lane, &scripts).await } else { Ok(()) }).await?;
-    let deploy_s = began.elapsed().as_secs_f64();
     let scraper = Scraper::new(cluster, &map, *part)?;
     let meeting = Meeting::join(&client, &name, *part).await?;
+
+    let (script_count, parts, began) = (scripts.len(), part.count, Instant::now());
+    let authors = lanes.each(async move |lane| Authors::find(&lane.workload, &lane.place, parts)).await?;
+    let authors = Arc::new(Authors::join(authors));
+    let progress = progress_bar("deploying", share_of(script_count, part.index, parts) as u64, "scripts");
+    lanes.each(async move |lane| deploy(lane, &scripts, &authors, &progress).await).await?;
+    meeting.add_up("deployed", Sums::new()).await?;
+    let deploy_s = began.elapsed().as_secs_f64();
 
     let (share, began) = (objects.div_ceil(part.count as u64), Instant::now());
     let progress = progress_bar("filling", share, "objects");
     let before = Census::sum(lanes.each(async move |lane| census::fill(lane, &progress).await).await?);
-    let (file, parts) = (cluster.clone(), part.count);
+    let file = cluster.clone();
     let connecting = lanes.each(async move |lane| {
         let more = share_of(clients, lane.place.lane / parts, threads) - lane.clients.len();
         lane.clients.extend(sessions::connect(&file, more).await?);
@@ -200,18 +205,15 @@ async fn conduct(settings: &Settings) -> Result<Report> {
     })
 }
 
-async fn deploy(lane: &Lane, scripts: &Scripts) -> Result<()> {
-    let client = &lane.clients[0];
-    let progress = progress_bar("deploying", scripts.len() as u64, "scripts");
-    for calls in creators::deploys(&lane.workload, &lane.place, scripts)?.chunks(DEPLOYS_AT_ONCE) {
-        let send = |call: &Call| client.request(call.clone().timeout_ms(DEPLOY_TIMEOUT_MS));
-        for (call, deployed) in calls.iter().zip(Vec::from_iter(calls.iter().map(send))) {
-            let name = call.object.rsplit('/').next().unwrap_or_default();
-            deployed.await.with_context(|| format!("cannot deploy {name}.luau"))?;
-            progress.inc(1);
-        }
-    }
-    Ok(())
+async fn deploy(lane: &Lane, scripts: &Scripts, authors: &Authors, progress: &ProgressBar) -> Result<()> {
+    let in_flight = (DEPLOYS_AT_ONCE_PER_NODE * lane.place.map.nodes.len()).div_ceil(lane.place.lanes);
+    bulk_of(in_flight, &lane.clients[0], authors.deploys(&lane.place, scripts).map(Ok), |call, outcome| {
+        let name = call.object.rsplit('/').next().unwrap_or_default();
+        outcome.with_context(|| format!("cannot deploy {name}.luau"))?;
+        progress.inc(1);
+        Ok(())
+    })
+    .await
 }
 
 /// What the nodes did in the timed part, and this process's own CPU seconds.

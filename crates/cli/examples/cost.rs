@@ -93,7 +93,8 @@ fn main() -> Result<()> {
         workload.setup()?;
         let client = load.cluster.add_client(Principal::operator(), false);
         if lane == 0 {
-            for deploy in creators::deploys(&workload, &place, &scripts)? {
+            let alone = Place { lanes: 1, ..place.clone() };
+            for deploy in creators::Authors::find(&workload, &alone, 1)?.deploys(&alone, &scripts) {
                 let request = load.cluster.submit(client, deploy);
                 load.cluster.wait(request)?;
             }

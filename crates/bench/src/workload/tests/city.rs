@@ -28,7 +28,7 @@ fn a_tenth_of_a_server_has_a_tenth_of_its_scripts_creators_timers_and_followers(
 
     let count = Outline::read(&folder_of("city")).unwrap().creators(&scripts);
     let (workload, place) = city(20_000, None, Creators::new(count, &scripts));
-    let deploys = creators::deploys(&workload, &place, &scripts).unwrap();
+    let deploys = Vec::from_iter(creators::Authors::find(&workload, &place, 1).unwrap().deploys(&place, &scripts));
     let authors = deploys.iter().filter_map(|call| Some(call.extra.as_ref()?.acting_for.as_ref()?.name.clone()));
     assert_eq!(authors.clone().count(), generated.len());
     assert!((500..525).contains(&Set::from_iter(authors).len()));
