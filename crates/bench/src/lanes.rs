@@ -1,5 +1,6 @@
 //! The driver's threads. A Luau state cannot move between threads, so each step of a run is sent to the lanes.
 
+use crate::run::Settings;
 use crate::workload::{Place, Workload};
 use anyhow::{Context, Result};
 use lanternfall_client::{Client, ClusterFile};
@@ -29,14 +30,16 @@ pub fn runtime() -> Result<tokio::runtime::Runtime> {
 }
 
 impl Lanes {
-    pub async fn start(folder: &Path, cluster: &ClusterFile, places: impl Iterator<Item = Place>) -> Result<Lanes> {
+    pub async fn start(settings: &Settings, places: impl Iterator<Item = Place>) -> Result<Lanes> {
         let (mut lanes, mut threads, mut starts) = (Vec::new(), Vec::new(), Vec::new());
         for place in places {
             let (sender, mut steps) = mpsc::unbounded_channel::<Step>();
             let (started, start) = oneshot::channel();
-            let (folder, cluster, runtime) = (folder.to_owned(), cluster.clone(), runtime()?);
+            let (folder, cluster, runtime) = (settings.folder.clone(), settings.cluster.clone(), runtime()?);
+            let on_thread = settings.on_thread;
             let thread = std::thread::Builder::new().name(format!("lane-{}", place.lane + 1));
             threads.push(thread.spawn(move || {
+                on_thread();
                 runtime.block_on(async {
                     match Lane::new(&folder, &cluster, place).await {
                         Err(error) => drop(started.send(Err(error))),

@@ -76,6 +76,8 @@ pub struct Settings {
     pub timeout_ms: u32,
     /// A node of the machine whose bystanders get a timeline of their own.
     pub apart: Option<u32>,
+    /// Runs first on each of the driver's threads, for the program's allocator.
+    pub on_thread: fn(),
 }
 
 impl Settings {
@@ -134,7 +136,7 @@ async fn conduct(settings: &Settings) -> Result<Report> {
         let (variant, creators, map) = (variant.clone(), creators.clone(), map.clone());
         Place { objects, rate: *rate, seed: *seed, variant, lane, lanes, creators, map }
     });
-    let lanes = Lanes::start(folder, cluster, places).await?;
+    let lanes = Lanes::start(settings, places).await?;
     lanes.each(async |lane| lane.workload.setup()).await?;
     let scraper = Scraper::new(cluster, &map, *part)?;
     let meeting = Meeting::join(&client, &name, *part).await?;

@@ -112,6 +112,7 @@ pub fn run(args: Args) -> Result<()> {
             batch_ms: args.batch_ms,
             timeout_ms: args.timeout_ms,
             apart: args.apart,
+            on_thread: crate::memory::keep_freed_blocks,
         })?,
     };
     if args.json {

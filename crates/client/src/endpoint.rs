@@ -50,6 +50,13 @@ impl Endpoint {
         }
     }
 
+    /// Hands the session all that the uplink has for it.
+    pub fn take_arrivals(&mut self, now: Micros) {
+        while let Some(arrival) = self.uplink.poll_arrival() {
+            self.handle_arrival(now, arrival);
+        }
+    }
+
     /// `send` puts a frame on the uplink.
     pub fn step(&mut self, now: Micros, wires: &mut impl Wires, mut send: impl FnMut(&mut Uplink, NodeId, &[u8])) {
         let Endpoint { session, uplink, .. } = self;

@@ -1,69 +1,25 @@
-//! The task that owns the session. Callers and links post to one mailbox, which fixes the order of everything.
+//! The task that owns the session and its links. Callers and sockets post to one mailbox, which fixes the order of everything.
 
 use super::following::{Audiences, Feed, Update};
 use super::link::{Links, Opened};
+use super::mailbox::Mailbox;
 use super::pipeline::Outcomes;
 use super::regions::{Inbox, Lag, RegionNews, Start};
+use super::socket::Input;
 use crate::session::Event;
 use crate::{Call, Endpoint, Peek};
 use lanternfall_grid::{LinkId, StationId};
 use lanternfall_model::protocol::{Key, Outcome};
 use lanternfall_model::{Code, Error, MS, Map, Micros, Name, NodeId, Principal, ShardMap};
 use slab::Slab;
-use std::sync::{Arc, Mutex, MutexGuard};
-use std::{pin::pin, time::Duration};
-use tokio::sync::{Notify, oneshot, watch};
+use std::{pin::pin, sync::Arc, time::Duration};
+use tokio::sync::{oneshot, watch};
 use tokio::time::{Instant, sleep_until};
 
 /// The longest that a dropped client stays to report what it has heard, which frees the owners' memory.
 const FAREWELL: Micros = 500 * MS;
 const BLOCKED: Micros = 200 * MS;
 const LONGEST_SLEEP: Micros = 3_600_000 * MS;
-
-/// A queue that one task empties in bulk.
-pub struct Mailbox<T> {
-    items: Mutex<Vec<T>>,
-    arrived: Notify,
-}
-
-impl<T> Default for Mailbox<T> {
-    fn default() -> Mailbox<T> {
-        Mailbox { items: Mutex::default(), arrived: Notify::new() }
-    }
-}
-
-impl<T> Mailbox<T> {
-    fn items(&self) -> MutexGuard<'_, Vec<T>> {
-        self.items.lock().expect("no holder of the lock panics")
-    }
-
-    pub fn post(&self, item: T) {
-        let mut items = self.items();
-        items.push(item);
-        if items.len() == 1 {
-            drop(items);
-            self.arrived.notify_one();
-        }
-    }
-
-    /// Moves everything to the end of `into`, and says how much that was.
-    pub fn take(&self, into: &mut Vec<T>) -> usize {
-        let mut items = self.items();
-        let count = items.len();
-        if into.is_empty() {
-            std::mem::swap(&mut *items, into)
-        } else {
-            into.append(&mut items)
-        }
-        count
-    }
-
-    pub async fn wait(&self) {
-        while self.items().is_empty() {
-            self.arrived.notified().await;
-        }
-    }
-}
 
 /// Who gets an outcome.
 pub enum Waiter {
@@ -96,8 +52,8 @@ pub enum Command {
     Inquire(u64, NodeId, String, oneshot::Sender<Result<String, Error>>),
     EndInquiry(u64),
     Dialled(StationId, Result<Box<Opened>, Error>),
-    Packet(LinkId, Vec<u8>),
-    Part(LinkId),
+    /// Its socket may have input, or room for output.
+    Stirred(LinkId),
     Closed(LinkId),
     /// The last handle has been dropped.
     Finish,
@@ -126,6 +82,8 @@ pub struct Driver {
     links: Links,
     mailbox: Arc<Mailbox<Command>>,
     map: watch::Sender<Arc<ShardMap>>,
+    /// Of the map that callers have.
+    map_version: u64,
     started: Instant,
     /// By the tag that the session knows them by.
     waiters: Slab<Waiter>,
@@ -146,6 +104,7 @@ impl Driver {
         map: watch::Sender<Arc<ShardMap>>,
     ) -> Driver {
         Driver {
+            map_version: endpoint.session.map().version,
             endpoint,
             links,
             mailbox,
@@ -178,6 +137,11 @@ impl Driver {
         // A forked child that runs its parent's runtime must not speak on its parent's links.
         while std::process::id() == process {
             self.mailbox.take(&mut commands);
+            for command in &commands {
+                if let Command::Stirred(link) = command {
+                    self.links.exchange(*link);
+                }
+            }
             let now = self.now();
             // The program has blocked its runtime. Until the links have been read, they would seem silent.
             if now > std::mem::replace(&mut expected_at, Micros::MAX).saturating_add(BLOCKED) {
@@ -186,7 +150,7 @@ impl Driver {
             }
             commands.drain(..).for_each(|command| self.obey(now, command));
             self.endpoint.step(now, &mut self.links, |uplink, node, frame| uplink.send(now, node, frame));
-            self.take_arrivals(now);
+            self.endpoint.take_arrivals(now);
             self.deliver_events();
             if self.is_finishing && self.waiters.is_empty() {
                 exit_at = exit_at.min(now + FAREWELL);
@@ -213,6 +177,7 @@ impl Driver {
         self.endpoint.uplink.say_goodbye(began);
         while self.endpoint.is_linked() && self.endpoint.uplink.has_output() && self.now() < began + FAREWELL {
             sleep_until(self.instant(self.endpoint.uplink.next_round())).await;
+            self.links.flush();
             let now = self.now();
             self.endpoint.uplink.step(now, &mut self.links);
         }
@@ -284,13 +249,7 @@ impl Driver {
                     self.rejection = Some(error);
                 }
             }
-            Command::Packet(link, packet) => {
-                if self.endpoint.uplink.handle_packet(now, link, &packet).is_err() {
-                    self.obey(now, Command::Closed(link));
-                }
-                self.take_arrivals(now);
-            }
-            Command::Part(link) => self.endpoint.uplink.handle_part(now, link),
+            Command::Stirred(link) => self.take_packets(now, link),
             Command::Closed(link) => {
                 self.links.remove(link);
                 self.endpoint.link_closed(now, link);
@@ -299,6 +258,20 @@ impl Driver {
                 self.is_finishing = true;
                 session.report_all();
             }
+        }
+    }
+
+    fn take_packets(&mut self, now: Micros, link: LinkId) {
+        let endpoint = &mut self.endpoint;
+        let input = self.links.take_packets(link, |packet| {
+            let outcome = endpoint.uplink.handle_packet(now, link, packet);
+            endpoint.take_arrivals(now);
+            outcome
+        });
+        match input {
+            Input::Taken => {}
+            Input::WithinPacket => endpoint.uplink.handle_part(now, link),
+            Input::Ended => self.obey(now, Command::Closed(link)),
         }
     }
 
@@ -320,12 +293,6 @@ impl Driver {
         }
     }
 
-    fn take_arrivals(&mut self, now: Micros) {
-        while let Some(arrival) = self.endpoint.uplink.poll_arrival() {
-            self.endpoint.handle_arrival(now, arrival);
-        }
-    }
-
     fn deliver_events(&mut self) {
         while let Some(event) = self.endpoint.session.poll_event() {
             match event {
@@ -342,7 +309,7 @@ impl Driver {
                 Event::Interrupted { id } => self.audiences.tell(Update::Missed { id }),
             }
         }
-        if self.map.borrow().version != self.endpoint.session.map().version {
+        if std::mem::replace(&mut self.map_version, self.endpoint.session.map().version) != self.map_version {
             self.map.send_replace(self.endpoint.session.map().clone());
         }
     }

@@ -1,14 +1,15 @@
-//! Links to machines. Each has its own task, so a stuck one holds up nothing else.
+//! Links to machines. None is ever waited for, so a stuck one holds up nothing else.
 
-use super::driver::{Command, Mailbox};
+use super::driver::Command;
+use super::mailbox::Mailbox;
+use super::socket::{Input, READ_BYTES, Socket};
 use crate::transport::{self, Dialer, Hello, NODE_FRAME_BYTES, Stream, Welcome};
 use lanternfall_grid::{LinkId, StationId, Wires};
 use lanternfall_model::{Cause, Code, Error, Map, Principal, ShardMap};
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
-use std::{io, time::Duration};
-use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
-use tokio::task::{JoinHandle, JoinSet};
+use std::{io, task::Wake, time::Duration};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt};
+use tokio::task::JoinSet;
 use tokio::time::timeout;
 
 const OPEN_TIMEOUT: Duration = Duration::from_secs(3);
@@ -16,9 +17,6 @@ const OPEN_TIMEOUT: Duration = Duration::from_secs(3);
 const OPEN_STAGGER: Duration = Duration::from_millis(100);
 /// How long a client that is ending waits for its machines to read its last packets.
 const CLOSE_TIMEOUT: Duration = Duration::from_millis(200);
-/// With this much unwritten, a link takes no more packets, and the uplink's own queues and credit take over.
-const UNWRITTEN_BYTES: usize = 256 << 10;
-const READ_BYTES: usize = 64 << 10;
 
 pub struct Network {
     pub dialer: Dialer,
@@ -143,69 +141,24 @@ async fn read_more(stream: &mut (impl AsyncRead + Unpin), into: &mut Vec<u8>) ->
     }
 }
 
-/// Tells of each packet, and with `None` of each read that ends within one.
-async fn read_packets(
-    mut stream: impl AsyncRead + Unpin,
-    mut bytes: Vec<u8>,
-    tell: impl Fn(Option<Vec<u8>>),
-) -> io::Result<()> {
-    loop {
-        let mut rest = &bytes[..];
-        while let Some(packet) = transport::take_frame(&mut rest, NODE_FRAME_BYTES).map_err(io::Error::other)? {
-            tell(Some(packet.to_vec()));
-        }
-        bytes.drain(..bytes.len() - rest.len());
-        if !bytes.is_empty() {
-            tell(None);
-        }
-        read_more(&mut stream, &mut bytes).await?;
+/// Tells the driver which of its sockets is ready.
+struct Stir {
+    driver: Arc<Mailbox<Command>>,
+    link: LinkId,
+}
+
+impl Wake for Stir {
+    fn wake(self: Arc<Self>) {
+        self.driver.post(Command::Stirred(self.link));
     }
 }
 
-#[derive(Default)]
-struct Unwritten {
-    /// Each with its length. `None` ends the stream.
-    packets: Mailbox<Option<Vec<u8>>>,
-    bytes: AtomicUsize,
-}
-
-impl Unwritten {
-    async fn write(&self, mut stream: impl AsyncWrite + Unpin) -> io::Result<()> {
-        let mut packets = Vec::new();
-        loop {
-            self.packets.wait().await;
-            self.packets.take(&mut packets);
-            for packet in packets.drain(..) {
-                match packet {
-                    Some(packet) => {
-                        stream.write_all(&packet).await?;
-                        self.bytes.fetch_sub(packet.len(), Relaxed);
-                    }
-                    None => stream.shutdown().await?,
-                }
-            }
-            stream.flush().await?;
-        }
-    }
-}
-
-struct Link {
-    unwritten: Arc<Unwritten>,
-    task: JoinHandle<()>,
-}
-
-impl Drop for Link {
-    fn drop(&mut self) {
-        self.task.abort();
-    }
-}
-
-/// A client's links. Each reports its packets and its end to the driver, as each dial does its outcome.
+/// A client's links. Each tells the driver when its socket is ready, as each dial does its outcome.
 pub struct Links {
     network: Arc<Network>,
     driver: Arc<Mailbox<Command>>,
     client: StationId,
-    open: Map<LinkId, Link>,
+    open: Map<LinkId, Socket>,
     last_link: LinkId,
 }
 
@@ -216,32 +169,31 @@ impl Links {
 
     pub fn adopt(&mut self, Opened { stream, unread, .. }: Opened) -> LinkId {
         self.last_link += 1;
-        let (id, driver, unwritten) = (self.last_link, self.driver.clone(), Arc::new(Unwritten::default()));
-        let to_write = unwritten.clone();
-        let task = tokio::spawn(async move {
-            let (reader, writer) = tokio::io::split(stream);
-            let tell = |packet: Option<_>| driver.post(packet.map_or(Command::Part(id), |it| Command::Packet(id, it)));
-            tokio::select! {
-                biased;
-                _ = to_write.write(writer) => {}
-                _ = read_packets(reader, unread, tell) => {}
-            }
-            driver.post(Command::Closed(id));
-        });
-        self.open.insert(id, Link { unwritten, task });
-        id
+        let stir = Arc::new(Stir { driver: self.driver.clone(), link: self.last_link });
+        self.open.insert(self.last_link, Socket::new(stream, unread, stir.into()));
+        self.last_link
+    }
+
+    pub fn exchange(&mut self, link: LinkId) {
+        self.open.get_mut(&link).into_iter().for_each(Socket::exchange);
+    }
+
+    pub fn take_packets(&mut self, link: LinkId, receive: impl FnMut(&[u8]) -> Result<(), Error>) -> Input {
+        self.open.get_mut(&link).map_or(Input::Taken, |socket| socket.take_packets(receive))
+    }
+
+    pub fn flush(&mut self) {
+        self.open.values_mut().for_each(Socket::flush);
     }
 
     pub fn remove(&mut self, link: LinkId) {
         self.open.remove(&link);
     }
 
-    /// Lets each machine read to the end and close first. Closing with input unread could discard the last packets.
-    pub async fn finish(mut self) {
-        self.open.values().for_each(|link| link.unwritten.packets.post(None));
-        for link in self.open.values_mut() {
-            _ = timeout(CLOSE_TIMEOUT, &mut link.task).await;
-        }
+    pub async fn finish(self) {
+        let finish = |socket: Socket| timeout(CLOSE_TIMEOUT, socket.finish());
+        let mut closing = JoinSet::from_iter(self.open.into_values().map(finish));
+        while closing.join_next().await.is_some() {}
     }
 }
 
@@ -266,14 +218,10 @@ impl Wires for Links {
     }
 
     fn has_room(&self, link: LinkId) -> bool {
-        self.open.get(&link).is_some_and(|link| link.unwritten.bytes.load(Relaxed) < UNWRITTEN_BYTES)
+        self.open.get(&link).is_some_and(Socket::has_room)
     }
 
     fn send(&mut self, link: LinkId, packet: &[u8]) {
-        let mut bytes = Vec::with_capacity(transport::HEADER_BYTES + packet.len());
-        transport::put_frame(&mut bytes, packet);
-        let unwritten = &self.open[&link].unwritten;
-        unwritten.bytes.fetch_add(bytes.len(), Relaxed);
-        unwritten.packets.post(Some(bytes));
+        self.open.get_mut(&link).expect("it has room").send(packet);
     }
 }

@@ -1,7 +1,8 @@
 //! Calls in bulk, with no future or allocation for each.
 
 use super::Client;
-use super::driver::{Command, Mailbox};
+use super::driver::Command;
+use super::mailbox::Mailbox;
 use crate::Call;
 use lanternfall_model::protocol::Outcome;
 use std::sync::Arc;
@@ -28,11 +29,12 @@ impl Pipeline {
     }
 
     pub fn flush(&mut self) {
-        if !self.buffered.is_empty() {
-            let next = Vec::with_capacity(self.buffered.len());
-            let calls = std::mem::replace(&mut self.buffered, next);
-            self.client.shared.post(Command::Calls(calls, self.outcomes.clone()));
-        }
+        post(&mut self.buffered, &self.outcomes, &self.client);
+    }
+
+    /// Like `flush`, but the buffered calls become another client's. So one pipeline can serve many sessions.
+    pub fn flush_to(&mut self, client: &Client) {
+        post(&mut self.buffered, &self.outcomes, client);
     }
 
     /// Calls submitted and not yet drained.
@@ -50,6 +52,13 @@ impl Pipeline {
         self.flush();
         self.outcomes.wait().await;
         self.try_drain(into);
+    }
+}
+
+fn post(buffered: &mut Vec<(u64, Call)>, outcomes: &Arc<Outcomes>, client: &Client) {
+    if !buffered.is_empty() {
+        let calls = std::mem::replace(buffered, Vec::with_capacity(buffered.len()));
+        client.shared.post(Command::Calls(calls, outcomes.clone()));
     }
 }
 

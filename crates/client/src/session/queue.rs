@@ -21,7 +21,9 @@ pub struct Pending {
 
 #[derive(Default)]
 pub struct Queue {
-    slots: VecDeque<(u64, Option<Pending>)>,
+    /// The slots' numbers, kept apart so that a search touches few lines of the processor's cache.
+    seqs: VecDeque<u64>,
+    slots: VecDeque<Option<Pending>>,
     len: usize,
     weight: usize,
 }
@@ -40,58 +42,67 @@ impl Queue {
     }
 
     pub fn first_seq(&self) -> Option<u64> {
-        self.slots.front().map(|(seq, _)| *seq)
+        self.seqs.front().copied()
     }
 
     pub fn last_seq(&self) -> Option<u64> {
-        self.slots.back().map(|(seq, _)| *seq)
+        self.seqs.back().copied()
     }
 
     /// `pending` must be later than all the others.
     pub fn push(&mut self, pending: Pending) {
         self.len += 1;
         self.weight += pending.weight;
-        self.slots.push_back((pending.request.seq, Some(pending)));
+        self.seqs.push_back(pending.request.seq);
+        self.slots.push_back(Some(pending));
     }
 
     fn position(&self, seq: u64) -> usize {
-        if self.first_seq() >= Some(seq) { 0 } else { self.slots.partition_point(|(other, _)| *other < seq) }
+        if self.first_seq() >= Some(seq) { 0 } else { self.seqs.partition_point(|other| *other < seq) }
+    }
+
+    fn find(&self, seq: u64) -> Option<usize> {
+        Some(self.position(seq)).filter(|at| self.seqs.get(*at) == Some(&seq))
     }
 
     pub fn get(&self, seq: u64) -> Option<&Pending> {
-        self.slots.get(self.position(seq)).filter(|(found, _)| *found == seq)?.1.as_ref()
+        self.slots[self.find(seq)?].as_ref()
     }
 
     pub fn remove(&mut self, seq: u64) -> Option<Pending> {
-        let at = self.position(seq);
-        let pending = self.slots.get_mut(at).filter(|(found, _)| *found == seq)?.1.take()?;
+        let at = self.find(seq)?;
+        let pending = self.slots[at].take()?;
         self.len -= 1;
         self.weight -= pending.weight;
-        while self.slots.pop_front_if(|(_, slot)| slot.is_none()).is_some() {}
-        while self.slots.pop_back_if(|(_, slot)| slot.is_none()).is_some() {}
+        while self.slots.pop_front_if(|slot| slot.is_none()).is_some() {
+            self.seqs.pop_front();
+        }
+        while self.slots.pop_back_if(|slot| slot.is_none()).is_some() {
+            self.seqs.pop_back();
+        }
         // A long-running handler at the front would otherwise keep every later slot.
         if self.slots.len() > 2 * self.len + 1024 {
-            self.slots.retain(|(_, slot)| slot.is_some());
+            self.slots.retain(Option::is_some);
+            self.seqs = self.iter().map(|pending| pending.request.seq).collect();
         }
         Some(pending)
     }
 
     /// The last unanswered request before `seq`, or 0.
     pub fn before(&self, seq: u64) -> u64 {
-        let mut earlier = self.slots.range(..self.position(seq)).rev();
-        earlier.find(|(_, slot)| slot.is_some()).map_or(0, |(seq, _)| *seq)
+        self.slots.range(..self.position(seq)).rposition(Option::is_some).map_or(0, |at| self.seqs[at])
     }
 
     pub fn iter(&self) -> impl Iterator<Item = &Pending> {
-        self.slots.iter().filter_map(|(_, slot)| slot.as_ref())
+        self.slots.iter().flatten()
     }
 
     pub fn iter_mut_from(&mut self, seq: u64) -> impl Iterator<Item = &mut Pending> {
         let at = self.position(seq);
-        self.slots.range_mut(at..).filter_map(|(_, slot)| slot.as_mut())
+        self.slots.range_mut(at..).flatten()
     }
 
     pub fn take_all(&mut self) -> impl Iterator<Item = Pending> + use<> {
-        std::mem::take(self).slots.into_iter().filter_map(|(_, slot)| slot)
+        std::mem::take(self).slots.into_iter().flatten()
     }
 }

@@ -3,13 +3,16 @@
 //! Every batch says so, and a report is needed only once a shard has fallen out of use. Reports wait long, so
 //! they have a queue of their own, with at most one place for each shard.
 
-use lanternfall_model::{MS, Micros, ShardId};
+use lanternfall_model::{MS, Micros, SECOND, ShardId};
 use std::{cmp::Reverse, collections::BinaryHeap};
 
 const DELAY: Micros = 200 * MS;
 /// A client of a large cluster uses each shard seldom, and a prompt report would cost a message for every request.
 /// So reports wait this long for each shard in the map, and most ride on the next request instead.
 const DELAY_PER_SHARD: Micros = 10 * MS;
+/// A session that is still in use will probably come back to the shard. A light client's reports would otherwise
+/// take more packets than half of its requests do, and a record in the log each.
+const DELAY_IN_USE: Micros = 5 * SECOND;
 /// How often a report looks for its shard's owner. After that, the outcomes stay until the next request or they expire.
 const TRIES: u32 = 30;
 
@@ -25,6 +28,8 @@ pub struct Report {
 pub struct Reports {
     queue: BinaryHeap<Reverse<(Micros, ShardId)>>,
     delay: Micros,
+    /// When any shard's report last had something new to say.
+    wanted_at: Micros,
     is_hurried: bool,
 }
 
@@ -39,6 +44,7 @@ impl Reports {
     }
 
     pub fn want(&mut self, now: Micros, shard: ShardId, report: &mut Report) {
+        self.wanted_at = now;
         report.tries = 0;
         if report.wanted_at.replace(now).is_none() {
             self.queue.push(Reverse((now, shard)));
@@ -46,8 +52,11 @@ impl Reports {
     }
 
     pub fn deadline(&self) -> Micros {
-        let delay = if self.is_hurried { 10 * MS } else { self.delay };
-        self.queue.peek().map_or(Micros::MAX, |Reverse((since, _))| since + delay)
+        let Some(&Reverse((since, _))) = self.queue.peek() else { return Micros::MAX };
+        if self.is_hurried {
+            return since + 10 * MS;
+        }
+        (self.wanted_at + self.delay).min(since + DELAY_IN_USE).max(since + self.delay)
     }
 
     /// A shard whose report has waited long enough. `report_of` says which have been used again meanwhile.
