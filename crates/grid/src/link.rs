@@ -115,6 +115,15 @@ impl Link {
         self.queues[class].push(|bytes| self.writers[class].put(bytes, head, targets, payload))
     }
 
+    pub fn warm_output(&self, class: Class) {
+        self.queues[class as usize].warm();
+        self.writers[class as usize].warm_if_few();
+    }
+
+    pub fn warm_route(&self, head: Head, target: &Target) {
+        self.writers[head.class as usize].warm(head, target);
+    }
+
     /// `lost_at` is when a packet on any link last seemed to come from the future, as it does once this clock has stood still.
     /// An idle link goes on echoing a stamp from before that, so its packet gives no time. Others soon echo a later one.
     /// The answer waits `rest` longer, for an acknowledgement that rests as long.

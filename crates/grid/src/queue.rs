@@ -1,7 +1,10 @@
 //! Bytes that wait to be written, and leave in whole pieces.
 
+use lanternfall_model::prefetch_spare;
 use std::collections::VecDeque;
 
+/// A bundle with one request or answer.
+pub const PIECE_BYTES: usize = 128;
 /// Where a piece ends is noted only this often.
 const CUT_BYTES: usize = 16 << 10;
 /// A long queue is kept in parts of this size, since one buffer that doubles would take several times its contents.
@@ -35,6 +38,11 @@ impl Part {
 impl Queue {
     pub fn len(&self) -> usize {
         self.len
+    }
+
+    /// Begins to load the place of the next piece into the processor's cache.
+    pub fn warm(&self) {
+        prefetch_spare(&self.last.bytes, PIECE_BYTES);
     }
 
     /// Adds the piece that `write` appends, and returns its size.

@@ -7,12 +7,15 @@
 
 use crate::bundle::{Bundle, Head, Target};
 use crate::{Class, StationId};
-use lanternfall_model::{Code, Error, Map, Micros, wire};
+use lanternfall_model::{Code, Error, Map, Micros, prefetch, wire};
 use zerocopy::little_endian::{I32, U16};
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
 /// For each class. When the numbers run out they are given afresh, which also forgets the routes that are out of use.
 const ROUTES_MAX: usize = 1 << 12;
+
+/// A light client's link has about this many.
+const FEW_ROUTES: usize = 4;
 
 /// The low bits of `Short::route` are these, and above them are the class and the route's number.
 const IS_SHORT: u16 = 1;
@@ -83,6 +86,16 @@ impl Writer {
         bytes.extend_from_slice(payload);
     }
 
+    pub fn warm(&self, head: Head, target: &Target) {
+        self.routes.get(&Route::of(head, target)).into_iter().for_each(prefetch);
+    }
+
+    pub fn warm_if_few(&self) {
+        if self.routes.len() <= 2 * FEW_ROUTES {
+            self.routes.iter().for_each(|(route, _)| prefetch(route));
+        }
+    }
+
     /// Writes nothing unless every field fits.
     #[inline]
     fn put_short(&mut self, bytes: &mut Vec<u8>, head: Head, targets: &[Target], payload_bytes: usize) -> Option<()> {
@@ -138,6 +151,21 @@ impl Reader {
             self.stamps[head.class as usize] = head.stamp;
         }
         Ok(Bundle { head, targets, payload })
+    }
+
+    /// Loads the first few routes.
+    pub fn warm(&self, class: Class) {
+        self.routes[class as usize].iter().take(FEW_ROUTES).for_each(prefetch);
+    }
+
+    /// Passes a bundle without taking it, and gives its route. It stops at a long head.
+    #[inline]
+    pub fn skip(&self, bytes: &mut &[u8]) -> Option<&(Head, Target)> {
+        let (short, rest) = Short::read_from_prefix(bytes).ok()?;
+        let route = Some(short.route.get()).filter(|route| route & IS_SHORT != 0)?;
+        let stamp_bytes = if route & HAS_STAMP == 0 { 0 } else { size_of::<I32>() };
+        *bytes = rest.get(stamp_bytes + usize::from(short.payload_bytes)..)?;
+        self.routes[usize::from(route >> CLASS_SHIFT) % Class::ALL.len()].get(usize::from(route >> NUMBER_SHIFT))
     }
 
     #[inline]

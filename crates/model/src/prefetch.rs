@@ -17,6 +17,12 @@ pub fn prefetch_room<T>(queue: &std::collections::VecDeque<T>, pushes: usize) {
     prefetch_bytes(end.cast(), pushes * size_of::<T>());
 }
 
+/// The places in a vector that its next few pushes will fill.
+#[inline(always)]
+pub fn prefetch_spare<T>(vector: &[T], pushes: usize) {
+    prefetch_bytes(vector.as_ptr_range().end.cast(), pushes * size_of::<T>());
+}
+
 #[inline(always)]
 pub(crate) fn prefetch_bytes(start: *const u8, bytes: usize) {
     let bytes = bytes.min(MOST_BYTES);

@@ -1,7 +1,7 @@
 //! A set of connections that share a reading budget. A turn touches only those that have something to do.
 
 use super::stream::Stream;
-use lanternfall_model::Map;
+use lanternfall_model::{Map, prefetch};
 use mio::event::Event;
 use std::{collections::VecDeque, mem};
 
@@ -51,6 +51,11 @@ impl<T> Pool<T> {
 
     pub fn get(&mut self, id: StreamId) -> Option<&mut Member<T>> {
         self.members.get_mut(&id)
+    }
+
+    /// Begins to load the member into the processor's cache.
+    pub fn warm(&self, id: StreamId) {
+        self.members.get(&id).into_iter().for_each(prefetch);
     }
 
     pub fn iter(&self) -> impl ExactSizeIterator<Item = (StreamId, &Member<T>)> {
@@ -107,11 +112,11 @@ impl<T> Pool<T> {
         self.members.get(&id).is_some_and(|member| member.stream.backlog() == 0)
     }
 
-    /// Queues a frame, unless the member is gone.
+    /// Sends a frame, unless the member is gone.
     pub fn send(&mut self, id: StreamId, frame: &[u8]) {
         let Some(member) = self.members.get_mut(&id) else { return };
-        member.stream.queue(frame);
-        if !mem::replace(&mut member.is_unflushed, true) {
+        member.stream.send(frame);
+        if member.stream.needs_flush() && !mem::replace(&mut member.is_unflushed, true) {
             self.unflushed.push(id);
         }
     }

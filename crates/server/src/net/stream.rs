@@ -1,14 +1,16 @@
-//! One non-blocking connection, with or without TLS. Frames gather in it, and leave in one write for each turn.
+//! One non-blocking connection, with or without TLS. A frame goes straight to the socket, and is copied only if that is full.
 
-use lanternfall_client::transport::{put_frame, take_frame};
-use lanternfall_model::Error;
+use lanternfall_client::transport::{header_of, take_frame};
+use lanternfall_model::{Error, prefetch, prefetch_spare};
 use mio::{Interest, Registry, Token, event::Event, unix::SourceFd};
 use socket2::Socket;
-use std::io::{self, ErrorKind, Read, Write};
+use std::io::{self, BufRead, ErrorKind, IoSlice, Read, Write};
 use std::{os::fd::AsRawFd, sync::Arc};
 
 /// An emptied buffer keeps no more than this, so that one burst does not cost memory for good.
 pub const SPARE_BYTES: usize = 256 << 10;
+/// A packet with one request.
+const SMALL_FRAME_BYTES: usize = 192;
 
 pub struct Stream {
     socket: Socket,
@@ -16,16 +18,53 @@ pub struct Stream {
     token: Token,
     tls: Option<Box<rustls::Connection>>,
     input: Vec<u8>,
-    /// Frames that TLS has yet to seal.
-    unsealed: Vec<u8>,
-    output: Vec<u8>,
-    written: usize,
-    has_written: bool,
+    output: Output,
     is_hung_up: bool,
     /// Only while the kernel is full, since a Unix socket reports room each time that the other side reads.
     awaits_room: bool,
     /// Why the connection is over. Frames that arrived before that can still be taken.
     pub failure: Option<String>,
+}
+
+/// What the kernel has had no room for.
+#[derive(Default)]
+struct Output {
+    bytes: Vec<u8>,
+    written: usize,
+    has_written: bool,
+}
+
+/// Takes all that it is given: into the socket if nothing waits for that, and the rest into the output.
+struct Outlet<'a>(&'a Socket, &'a mut Output);
+
+impl Write for Outlet<'_> {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.write_vectored(&[IoSlice::new(bytes)])
+    }
+
+    fn write_vectored(&mut self, parts: &[IoSlice]) -> io::Result<usize> {
+        let Outlet(socket, output) = self;
+        let mut sent = match output.bytes.is_empty().then(|| socket.send_vectored(parts)) {
+            Some(Ok(sent)) => sent,
+            Some(Err(error)) if error.kind() != ErrorKind::WouldBlock => return Err(error),
+            _ => 0,
+        };
+        output.has_written |= sent > 0;
+        for part in parts {
+            output.bytes.extend_from_slice(part.get(sent..).unwrap_or_default());
+            sent = sent.saturating_sub(part.len());
+        }
+        Ok(parts.iter().map(|part| part.len()).sum())
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        let Outlet(socket, output) = self;
+        while output.written < output.bytes.len() {
+            output.written += socket.send(&output.bytes[output.written..])?;
+            output.has_written = true;
+        }
+        Ok(())
+    }
 }
 
 impl Stream {
@@ -40,17 +79,14 @@ impl Stream {
         let mut tls = tls.map(Box::new);
         // Callers bound the backlog in whole frames.
         tls.iter_mut().for_each(|tls| tls.set_buffer_limit(None));
-        let (input, unsealed, output) = Default::default();
+        let (input, output) = Default::default();
         Ok(Stream {
             socket,
             registry: registry.clone(),
             token,
             tls,
             input,
-            unsealed,
             output,
-            written: 0,
-            has_written: false,
             is_hung_up: false,
             awaits_room: false,
             failure: None,
@@ -77,7 +113,7 @@ impl Stream {
     }
 
     pub fn is_connected(&self) -> bool {
-        self.has_written
+        self.output.has_written
     }
 
     pub fn is_shaking_hands(&self) -> bool {
@@ -101,6 +137,9 @@ impl Stream {
 
     /// Reads once. Returns the bytes read, and whether more may be waiting.
     pub fn read(&mut self, scratch: &mut [u8]) -> (usize, bool) {
+        // These loads end while the kernel works.
+        prefetch_spare(&self.input, SMALL_FRAME_BYTES);
+        self.tls.as_deref().into_iter().for_each(prefetch);
         match self.socket.read(scratch) {
             Ok(0) => self.fail("closed by the other side"),
             Ok(count) => match self.absorb(&scratch[..count]) {
@@ -120,10 +159,12 @@ impl Stream {
             if tls.read_tls(&mut bytes)? == 0 {
                 return Err(io::Error::other("closed by the other side"));
             }
-            let state = tls.process_new_packets().map_err(io::Error::other)?;
-            let start = self.input.len();
-            self.input.resize(start + state.plaintext_bytes_to_read(), 0);
-            tls.reader().read_exact(&mut self.input[start..])?;
+            let end = self.input.len() + tls.process_new_packets().map_err(io::Error::other)?.plaintext_bytes_to_read();
+            let mut reader = tls.reader();
+            while self.input.len() < end {
+                let count = self.input.write(reader.fill_buf()?)?;
+                reader.consume(count);
+            }
         }
         Ok(())
     }
@@ -171,11 +212,22 @@ impl Stream {
 
     /// The bytes that the kernel has not taken yet.
     pub fn backlog(&self) -> usize {
-        self.unsealed.len() + self.output.len() - self.written
+        self.output.bytes.len() - self.output.written
     }
 
-    pub fn queue(&mut self, frame: &[u8]) {
-        put_frame(if self.tls.is_some() { &mut self.unsealed } else { &mut self.output }, frame);
+    /// Call `flush` if it then `needs_flush`.
+    pub fn send(&mut self, frame: &[u8]) {
+        let header = header_of(frame);
+        let parts = [IoSlice::new(&header), IoSlice::new(frame)];
+        let outcome = match &mut self.tls {
+            Some(tls) => tls.writer().write_vectored(&parts).and_then(|_| self.write_sealed()),
+            None => Outlet(&self.socket, &mut self.output).write_vectored(&parts).map(drop),
+        };
+        outcome.unwrap_or_else(|error| self.fail(error));
+    }
+
+    pub fn needs_flush(&self) -> bool {
+        self.backlog() > 0 || self.failure.is_some()
     }
 
     pub fn has_output(&self) -> bool {
@@ -183,17 +235,17 @@ impl Stream {
     }
 
     pub fn flush(&mut self) {
-        let outcome = match self.seal().and_then(|()| self.write()) {
+        let outcome = match self.write_sealed().and_then(|()| Outlet(&self.socket, &mut self.output).flush()) {
             Err(error) if error.kind() == ErrorKind::WouldBlock => self.await_room(true),
             outcome => outcome.and_then(|()| self.await_room(false)),
         };
         outcome.unwrap_or_else(|error| self.fail(error));
-        if self.written >= self.output.len() / 2 {
-            self.output.drain(..self.written);
-            self.written = 0;
+        let Output { bytes, written, .. } = &mut self.output;
+        if *written >= bytes.len() / 2 {
+            bytes.drain(..std::mem::take(written));
         }
-        if self.output.is_empty() {
-            self.output.shrink_to(SPARE_BYTES);
+        if bytes.is_empty() {
+            bytes.shrink_to(SPARE_BYTES);
         }
     }
 
@@ -205,21 +257,9 @@ impl Stream {
         self.registry.reregister(&mut SourceFd(&self.socket.as_raw_fd()), self.token, interest)
     }
 
-    fn seal(&mut self) -> io::Result<()> {
-        let Some(tls) = &mut self.tls else { return Ok(()) };
-        tls.writer().write_all(&self.unsealed)?;
-        self.unsealed.clear();
-        self.unsealed.shrink_to(SPARE_BYTES);
-        while tls.wants_write() {
-            tls.write_tls(&mut self.output)?;
-        }
-        Ok(())
-    }
-
-    fn write(&mut self) -> io::Result<()> {
-        while self.written < self.output.len() {
-            self.written += self.socket.write(&self.output[self.written..])?;
-            self.has_written = true;
+    fn write_sealed(&mut self) -> io::Result<()> {
+        while let Some(tls) = self.tls.as_mut().filter(|tls| tls.wants_write()) {
+            tls.write_tls(&mut Outlet(&self.socket, &mut self.output))?;
         }
         Ok(())
     }

@@ -114,7 +114,7 @@ impl Port for SocketPort {
         if let Some(stream) = &mut self.stream {
             stream.flush();
             while !stream.has_output() && commands.take_batch(&mut self.batch) {
-                stream.queue(&self.batch);
+                stream.send(&self.batch);
                 stream.flush();
             }
             if let Some(reason) = stream.failure.take() {

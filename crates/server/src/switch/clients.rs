@@ -76,14 +76,14 @@ impl Clients {
         let (holder, map) = (grant.holder.clone(), (wants_map && may_have_map).then(|| grid.map().clone()));
         let world = grid.world().filter(|_| !is_local);
         let welcome = Welcome::Client { machine: grid.id(), client, holder, map, world };
-        stream.queue(&encode_opening(&Ok::<_, Error>(welcome)));
+        stream.send(&encode_opening(&Ok::<_, Error>(welcome)));
         let opening = if is_local { Opening::Local } else { Opening::Accepted };
         grid.link_opened(now, self.pool.insert(stream, Welcomed { grant, is_local, world }), client, opening);
     }
 
     pub fn deliver(&mut self, now: Micros, grid: &mut Switch) {
-        for link in self.pool.take_stirred() {
-            let Some(member) = self.pool.get(link) else { continue };
+        grid.for_each_link(&self.pool.take_stirred(), |grid, link| {
+            let Some(member) = self.pool.get(link) else { return };
             member.stream.take_frames(CLIENT_PACKET_BYTES, |packet| grid.handle_packet(now, link, packet));
             if member.stream.has_untaken_input() {
                 grid.handle_part(now, link);
@@ -93,7 +93,7 @@ impl Clients {
                 self.pool.remove(link);
                 grid.link_closed(now, link);
             }
-        }
+        });
     }
 
     /// A switch may outlive a world. Its clients learn of the next one when they dial again.

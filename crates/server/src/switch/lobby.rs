@@ -133,7 +133,7 @@ impl Lobby {
         if error.code != Code::Refused {
             complain(&mut self.quiet_until, now, &stream.remote(), &error.message);
         }
-        stream.queue(&encode_opening(&Err::<Welcome, _>(error)));
+        stream.send(&encode_opening(&Err::<Welcome, _>(error)));
         stream.flush();
     }
 }
@@ -145,7 +145,7 @@ fn accept_from_network(socket: Socket, context: &mut Context) -> io::Result<Acce
 
 fn accept_at_door(socket: Socket, context: &mut Context) -> io::Result<Accepted> {
     let (mut stream, challenge) = (context.open(socket, None)?, getrandom::u64()?);
-    stream.queue(&encode_opening(&challenge));
+    stream.send(&encode_opening(&challenge));
     Ok((stream, Some(challenge)))
 }
 

@@ -60,7 +60,7 @@ impl Machines {
 
     /// Takes over a connection that `machine` dialled.
     pub fn adopt(&mut self, now: Micros, mut stream: Stream, machine: StationId, grid: &mut Switch) {
-        stream.queue(&encode_opening(&Ok::<_, Error>(Welcome::Machine { machine: grid.id() })));
+        stream.send(&encode_opening(&Ok::<_, Error>(Welcome::Machine { machine: grid.id() })));
         let peer = self.peers.entry(machine).or_default();
         if peer.address.is_empty() {
             let listed = grid.map().nodes.iter().find(|node| machine_id(&node.address) == machine);
@@ -144,7 +144,7 @@ fn dial(address: SocketAddr, context: &mut Context) -> io::Result<Stream> {
     let tls = context.tls.as_ref().map(|tls| rustls::ClientConnection::new(tls.dial.clone(), server_name()));
     let mut stream = context.open_link(socket.into(), tls.transpose().map_err(io::Error::other)?.map(Into::into))?;
     let (machine, token, layout) = (context.machine, context.tokens.peer(), context.layout);
-    stream.queue(&encode_opening(&match context.clocks_count_pauses {
+    stream.send(&encode_opening(&match context.clocks_count_pauses {
         true => Hello::MachineTrustingClocks { machine, token, layout },
         false => Hello::Machine { machine, token, layout },
     }));

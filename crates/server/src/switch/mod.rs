@@ -2,7 +2,7 @@
 //! where a node is alone on its machine, takes turns with that node's core.
 //!
 //! Callers start in the `lobby`, and become `machines`, `clients` or `nodes`. A turn reads every socket that has input,
-//! then the clock, hands it all to the grid, steps that, and writes once to each socket. The switch keeps nothing on disk.
+//! then the clock, hands it all to the grid, and steps that, which writes once to each socket. The switch keeps nothing on disk.
 //! Its nodes give it the map, so it takes no other caller while none of them is attached.
 
 mod clients;

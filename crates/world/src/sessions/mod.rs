@@ -11,11 +11,17 @@ use crate::sessions::deferred::Deferred;
 use crate::sessions::unheard::{ObjectHash, Taken, Unheard};
 use lanternfall_model::limits::Capacities;
 use lanternfall_model::protocol::{AlsoHeard, Outcome};
-use lanternfall_model::{Code, Error, Map, Name, NodeId, Seeded, ShardId, Slot};
+use lanternfall_model::{Code, Error, Map, Name, NodeId, Seeded, ShardId, Slot, prefetch, prefetch_room};
+use smallvec::SmallVec;
 use std::collections::VecDeque;
 
 /// The expiry of a session of letters.
 pub const NEVER: u64 = u64::MAX;
+
+/// This few sessions stay in the processor's cache.
+const FEW_SESSIONS: usize = 48;
+/// How many sessions are loaded into that cache together.
+pub const WARMED: usize = 32;
 
 #[derive(Clone, Copy, Default)]
 pub enum Address {
@@ -79,6 +85,14 @@ pub struct Sessions {
 }
 
 impl Session {
+    pub fn warm_for_batch(&self) {
+        self.unheard.warm();
+    }
+
+    pub fn warm_for_answer(&self) {
+        prefetch_room(&self.answers, 1);
+    }
+
     /// Takes the request if it is new. `object` is given if it must never run after a later one to that object.
     /// Letters need none: they log every outcome.
     #[inline]
@@ -176,6 +190,18 @@ impl Session {
 }
 
 impl Sessions {
+    #[inline]
+    pub fn are_many(&self) -> bool {
+        self.by_id.len() > FEW_SESSIONS
+    }
+
+    /// Among many sessions, each request's has left the processor's cache. In these short loops the misses overlap.
+    pub fn warm(&self, ids: impl Iterator<Item = u64>, deeper: impl Fn(&Session)) {
+        let sessions = SmallVec::<[_; 2 * WARMED]>::from_iter(ids.filter_map(|id| self.by_id.get(&id)));
+        sessions.iter().copied().for_each(prefetch);
+        sessions.iter().copied().for_each(deeper);
+    }
+
     /// Takes one of the ledger's sessions over, and returns how many outcomes it has.
     pub fn restore(&mut self, id: u64, ledger: &Ledger) -> usize {
         let saved = ledger.sessions.get(&id).expect("the set-up ends no session");

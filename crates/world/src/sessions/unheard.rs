@@ -8,6 +8,7 @@
 
 use crate::ledger::outcome_bytes;
 use lanternfall_model::protocol::Outcome;
+use lanternfall_model::{prefetch, prefetch_room};
 use std::collections::{BTreeSet, VecDeque};
 use std::num::NonZeroU32;
 
@@ -91,6 +92,14 @@ impl Unheard {
     #[inline]
     pub fn outcome_bytes(&self) -> usize {
         self.outcome_bytes
+    }
+
+    /// Begins to load what a new batch will touch into the processor's cache.
+    #[inline]
+    pub fn warm(&self) {
+        self.all.iter().take(2).for_each(prefetch);
+        prefetch_room(&self.all, 1);
+        self.buckets.get(..LEAST_BUCKETS).into_iter().for_each(prefetch);
     }
 
     pub fn iter(&self) -> impl Iterator<Item = &Taken> {
