@@ -17,6 +17,9 @@ pub struct Args {
     /// Run the standard mix, at this many events a second for each node
     #[arg(long, group = "load", value_name = "RATE")]
     mix: Option<u64>,
+    /// Run the mix at this rate, with a game server for each node and as many scripts, timers and watches
+    #[arg(long, group = "load", value_name = "RATE")]
+    city: Option<u64>,
     /// Have this many lights watch a performer who moves at 30 Hz
     #[arg(long, group = "load", value_name = "LIGHTS")]
     concert: Option<u64>,
@@ -41,8 +44,10 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
-    let Args { nodes, machines, distance, mix, concert, idle, cell_size, seconds, changes: has_changes, seed } = args;
-    let load = mix.map(Load::Mix).or(concert.map(Load::Concert)).or(idle.map(Load::Idle)).expect("clap requires one");
+    let Args { nodes, machines, distance, mix, city, concert, idle, cell_size, seconds, changes: has_changes, seed } =
+        args;
+    let load = [mix.map(Load::Mix), city.map(Load::City), concert.map(Load::Concert), idle.map(Load::Idle)];
+    let load = load.into_iter().flatten().next().expect("clap requires one");
     let machines = machines.unwrap_or(nodes);
     ensure!(machines <= nodes, "--machines cannot be more than --nodes");
     let cell_size = cell_size.unwrap_or(lanternfall_grid::row_length(machines as usize) as u32);

@@ -1,14 +1,16 @@
-//! The three loads of a scale run.
+//! The loads of a scale run.
 //!
 //! The mix has the standard shares and locality: avatars live anywhere, get 20 events in 3 s, and move to another
 //! region every 20 s in groups of ten. The busiest regions get about ten times the mean. A region is one object here.
+//!
+//! The city adds *plots*. Each has a script of its own, a repeating timer, and a watch on another plot anywhere in the world.
 
 use super::{Load, Settings};
 use crate::cluster::{Cluster, RequestId, create_op, event_op};
 use fastrand::Rng;
 use lanternfall_client::{Call, session};
-use lanternfall_model::protocol::{Op, Outcome, Reply, Write};
-use lanternfall_model::{Items, MS, Micros, Name, Offer, Packed, SECOND, format_name, limits};
+use lanternfall_model::protocol::{Create, Op, Outcome, Reply, Write};
+use lanternfall_model::{Items, MS, Micros, Name, Offer, Packed, SECOND, format_name, limits, script_object_id};
 use serde_json::{Value as Json, json};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -18,6 +20,10 @@ const AVATARS_PER_REGION: u64 = 30;
 const STAY: Micros = 20 * SECOND;
 const FOLLOWED_LIGHTS: u64 = 200;
 const PLENTY: u64 = 1 << 40;
+const SCRIPTS_PER_CREATOR: u64 = 4;
+/// One of the city's events in this many visits a plot.
+const PLOT_VISITS: u8 = 10;
+const DEPLOYS_AT_ONCE: usize = 500;
 /// How often game servers send what they have.
 const TICK: Micros = 2 * MS;
 
@@ -25,6 +31,7 @@ pub struct Driver {
     settings: Settings,
     rng: Rng,
     avatars: u64,
+    plots: u64,
 }
 
 fn avatar(badge: u64) -> Name {
@@ -35,11 +42,15 @@ fn region(number: u64) -> Name {
     format_name!("w{number}:things")
 }
 
+fn plot(number: u64) -> Name {
+    format_name!("p{number}:plot")
+}
+
 fn set(field: &str, value: u64) -> Op {
     Op::Write(Write { set: Packed::map([(field, Packed::number(value as f64))]), ..Write::default() })
 }
 
-/// Every handler of the mix answers with its avatar's badge.
+/// Every handler of the mix answers with its avatar's badge, and a plot's with its script's.
 pub fn is_wrong(outcome: Option<&Outcome>, badge: u64) -> bool {
     matches!(outcome, Some(Ok(Reply::Result { result, .. })) if result.to_json() != badge)
 }
@@ -64,12 +75,29 @@ fn watcher(of: Json) -> Op {
     create_op(Some("crowd"), json!({ "watches": of }), &[])
 }
 
+fn build_plots(cluster: &mut Cluster, plots: u64) {
+    let creator = |number: u64| format_name!("creator-{}", number / SCRIPTS_PER_CREATOR);
+    for numbers in Vec::from_iter(0..plots).chunks(DEPLOYS_AT_ONCE) {
+        let deploy = |number: &u64| {
+            let source = include_str!("plot.luau").replace("BADGE = 0", &format!("BADGE = {number}"));
+            (script_object_id(&creator(*number), &format!("plot-{number}")), Op::Deploy { source })
+        };
+        create_all(cluster, numbers.iter().map(deploy));
+        let create = |number: &u64| {
+            let state = Packed::from_json(&json!({ "neighbour": plot(number / 2), "visits": 0 }));
+            let (script, creator) = (Some(format_name!("plot-{number}")), Some(creator(*number)));
+            (plot(*number), Op::Create(Box::new(Create { script, creator, state, items: Items::NONE })))
+        };
+        create_all(cluster, numbers.iter().map(create));
+    }
+}
+
 impl Driver {
     pub fn fill(cluster: &mut Cluster, settings: Settings) -> Driver {
         cluster.deploy("crowd", include_str!("crowd.luau")).expect("the script is sound");
         let (nodes, mut avatars) = (u64::from(settings.nodes), 0);
         match settings.load {
-            Load::Mix(rate) => {
+            Load::Mix(rate) | Load::City(rate) => {
                 avatars = (nodes * rate * 3 / 20).max(1).next_multiple_of(AVATARS_PER_REGION);
                 let walker = |badge| create_op(None, json!({ "badge": badge }), &[("badge", badge), ("coins", PLENTY)]);
                 create_all(cluster, (0..avatars).map(|badge| (avatar(badge), walker(badge))));
@@ -95,7 +123,9 @@ impl Driver {
                 );
             }
         }
-        Driver { settings, rng: Rng::with_seed(settings.seed), avatars }
+        let plots = if let Load::City(rate) = settings.load { nodes * rate } else { 0 };
+        build_plots(cluster, plots);
+        Driver { settings, rng: Rng::with_seed(settings.seed), avatars, plots }
     }
 
     pub fn performer(&self) -> Option<&str> {
@@ -105,7 +135,7 @@ impl Driver {
     /// Returns the requests, each with the badge that it must be answered with.
     pub fn drive(&mut self, cluster: &mut Cluster, span: Micros) -> Vec<(RequestId, u64)> {
         let per_second = match self.settings.load {
-            Load::Mix(rate) => rate * u64::from(self.settings.nodes),
+            Load::Mix(rate) | Load::City(rate) => rate * u64::from(self.settings.nodes),
             Load::Concert(_) => 30,
             Load::Idle(_) => 0,
         };
@@ -114,6 +144,7 @@ impl Driver {
             while (sent.len() as u64) < per_second * tick * TICK / SECOND {
                 sent.push(match self.performer() {
                     Some(performer) => (cluster.submit(1, Call::new(performer, set("beat", cluster.now()))), 0),
+                    None if self.plots > 0 && self.rng.u8(..PLOT_VISITS) == 0 => self.visit_plot(cluster),
                     None => self.send_from_mix(cluster),
                 });
             }
@@ -127,6 +158,12 @@ impl Driver {
         let (regions, choice) = (self.avatars / AVATARS_PER_REGION, hash(1 + (now + hash(0) % STAY) / STAY));
         // One region in a hundred shares nine visits in a hundred on top of its own.
         (choice / 100) % if choice % 100 < 9 { regions.div_ceil(100) } else { regions }
+    }
+
+    fn visit_plot(&mut self, cluster: &mut Cluster) -> (RequestId, u64) {
+        let number = self.rng.u64(..self.plots);
+        let game_server = 1 + number as usize % (cluster.clients().len() - 1);
+        (cluster.submit(game_server, Call::new(plot(number), event_op("visit", json!(null), None, None))), number)
     }
 
     fn send_from_mix(&mut self, cluster: &mut Cluster) -> (RequestId, u64) {

@@ -23,6 +23,8 @@ const WARM_UP: Micros = 2 * SECOND;
 pub enum Load {
     /// The standard mix, at this many events a second for each node.
     Mix(u64),
+    /// The same with a game server for each node, and as many scripts, timers and watches as events in a second.
+    City(u64),
     /// This many lights in all watch a performer who moves at 30 Hz.
     Concert(u64),
     /// Each node watches this many objects that never change.
@@ -85,7 +87,8 @@ pub fn measure(settings: Settings) -> Figures {
     while !cluster.is_ready() {
         cluster.run_for(SECOND / 2);
     }
-    for _ in 0..settings.nodes.div_ceil(NODES_PER_CLIENT) {
+    let nodes_per_client = if matches!(settings.load, Load::City(_)) { 1 } else { NODES_PER_CLIENT };
+    for _ in 0..settings.nodes.div_ceil(nodes_per_client) {
         cluster.add_client(Principal::operator(), false);
     }
     let mut driver = loads::Driver::fill(&mut cluster, settings);
