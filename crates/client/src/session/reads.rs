@@ -8,8 +8,6 @@ use lanternfall_model::{Code, MS, Map, Micros, Name, Seeded};
 use std::hash::BuildHasher;
 
 const MARKS: usize = 1 << 15;
-/// A session that has seen this many versions and made no peek stops keeping them, until it makes one.
-const UNUSED_NOTES_MAX: u32 = 4_096;
 
 /// What a read's answer must meet.
 #[derive(Clone, Copy)]
@@ -41,22 +39,6 @@ pub struct Marks {
     hasher: Seeded,
     /// When a change to unknown objects was last seen. 0 if never.
     any_changed_at: Micros,
-    demand: Demand,
-}
-
-/// Only peeks read the marks. Keeping them takes a megabyte, and two misses of the processor's cache for each request.
-#[derive(Clone, Copy)]
-enum Demand {
-    /// There has been no peek, and the marks are kept for this many more notes.
-    Expected(u32),
-    Absent,
-    Present,
-}
-
-impl Default for Demand {
-    fn default() -> Demand {
-        Demand::Expected(UNUSED_NOTES_MAX)
-    }
 }
 
 impl Marks {
@@ -68,23 +50,8 @@ impl Marks {
         (&mut self.slots[hash as usize % MARKS], hash)
     }
 
-    /// With no slot, the note counts as a change to unknown objects. That also covers all earlier notes.
-    #[inline]
-    fn slot_for_note(&mut self, now: Micros, id: &str) -> Option<(&mut Mark, u64)> {
-        match self.demand {
-            Demand::Present => {}
-            Demand::Expected(notes @ 1..) => self.demand = Demand::Expected(notes - 1),
-            Demand::Expected(0) | Demand::Absent => {
-                (self.demand, self.slots) = (Demand::Absent, Vec::new());
-                self.note_any(now);
-                return None;
-            }
-        }
-        Some(self.slot(id))
-    }
-
     pub fn note(&mut self, now: Micros, id: &str, version: u64) {
-        let Some((mark, hash)) = self.slot_for_note(now, id) else { return };
+        let (mark, hash) = self.slot(id);
         if mark.hash != hash {
             *mark = Mark { hash, forgotten_at: mark.forgotten_at.max(mark.seen_at), ..Mark::default() };
         }
@@ -93,7 +60,7 @@ impl Marks {
 
     /// Notes a change whose version is not known.
     pub fn note_unknown(&mut self, now: Micros, id: &str) {
-        self.slot_for_note(now, id).into_iter().for_each(|(mark, _)| mark.forgotten_at = now.max(1));
+        self.slot(id).0.forgotten_at = now.max(1);
     }
 
     /// Notes a change whose objects are not known.
@@ -103,7 +70,6 @@ impl Marks {
 
     /// The least version that a replica of this age must have, or `None` if no replica can be trusted.
     pub fn floor(&mut self, now: Micros, id: &str, max_age_ms: u32) -> Option<u64> {
-        self.demand = Demand::Present;
         let any_changed_at = self.any_changed_at;
         let (mark, hash) = self.slot(id);
         let unknown_at = mark.forgotten_at.max(any_changed_at);

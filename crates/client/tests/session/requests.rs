@@ -56,6 +56,23 @@ fn an_idle_session_frees_its_outcomes_and_rests() {
 }
 
 #[test]
+fn a_session_in_use_reports_only_to_a_shard_that_it_has_left_for_seconds() {
+    let mut stage = warm();
+    let ids = (0..).map(|number| format!("o{number}"));
+    let other = ids.into_iter().find(|id| stage.map.shard_of(id).id != stage.map.shard_of("a").id).unwrap();
+    let use_other_for = |stage: &mut Stage, span: Micros| {
+        for _ in 0..span / (100 * MS) {
+            stage.submit(event(&other, "touch"));
+            stage.run(100 * MS);
+        }
+        let is_report = |sent: &ToNode| matches!(sent, ToNode::Batch(batch) if batch.requests.is_empty());
+        (stage.sent.iter().filter(|(_, sent)| is_report(sent)).count(), stage.shard("a").outcomes.len())
+    };
+    assert_eq!(use_other_for(&mut stage, 4 * SECOND), (0, 1));
+    assert_eq!(use_other_for(&mut stage, 2 * SECOND), (1, 0));
+}
+
+#[test]
 fn a_new_owner_is_found_within_100_ms_while_the_old_one_is_paused() {
     for outage_ms in (200..900).step_by(13) {
         let mut stage = warm();

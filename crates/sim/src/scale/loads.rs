@@ -144,8 +144,7 @@ impl Driver {
             while (sent.len() as u64) < per_second * tick * TICK / SECOND {
                 sent.push(match self.performer() {
                     Some(performer) => (cluster.submit(1, Call::new(performer, set("beat", cluster.now()))), 0),
-                    None if self.plots > 0 && self.rng.u8(..PLOT_VISITS) == 0 => self.visit_plot(cluster),
-                    None => self.send_from_mix(cluster),
+                    None => self.visit_plot(cluster).unwrap_or_else(|| self.send_from_mix(cluster)),
                 });
             }
             cluster.run_for(TICK);
@@ -160,10 +159,15 @@ impl Driver {
         (choice / 100) % if choice % 100 < 9 { regions.div_ceil(100) } else { regions }
     }
 
-    fn visit_plot(&mut self, cluster: &mut Cluster) -> (RequestId, u64) {
+    /// Only if it is a plot's turn.
+    fn visit_plot(&mut self, cluster: &mut Cluster) -> Option<(RequestId, u64)> {
+        if self.plots == 0 || self.rng.u8(..PLOT_VISITS) > 0 {
+            return None;
+        }
         let number = self.rng.u64(..self.plots);
         let game_server = 1 + number as usize % (cluster.clients().len() - 1);
-        (cluster.submit(game_server, Call::new(plot(number), event_op("visit", json!(null), None, None))), number)
+        let visit = Call::new(plot(number), event_op("visit", json!(null), None, None));
+        Some((cluster.submit(game_server, visit), number))
     }
 
     fn send_from_mix(&mut self, cluster: &mut Cluster) -> (RequestId, u64) {
