@@ -128,3 +128,81 @@ fn so_it_does_through_splits_and_pauses_and_beside_other_timers_and_sleeps() {
         }
     }
 }
+
+const CRIER: &str = r#"
+local crier = {}
+function crier.start(self, event)
+    self.state.since = world.now()
+    world.every(event.args, "_tick")
+end
+function crier._tick(self)
+    if self.state.cries then world.emit("hour", (world.now() - self.state.since + 200) // 4000) end
+    if self.state.period then
+        self.state.ticks += 1
+        self.state.latest = math.max(self.state.latest, world.now() - self.state.since - self.state.ticks * self.state.period)
+    end
+end
+function crier.listen(_, event) world.listen(event.args, "hour", "_hear") end
+function crier._hear(self, event) table.insert(self.state.heard, event.args.data) end
+return crier"#;
+
+/// Their ticks are a few milliseconds apart.
+fn criers(count: usize, state: &serde_json::Value, period_ms: u64) -> (Cluster, Vec<Name>) {
+    let mut cluster = world_of(Setup::new(5, 1));
+    cluster.deploy("crier", CRIER).unwrap();
+    let region = cluster.id_on(1, "street");
+    let ids = Vec::from_iter((0..count).map(|number| Name::from(format!("{region}:crier-{number}"))));
+    for id in &ids {
+        cluster.create(id, Some("crier"), state.clone(), &[]).unwrap();
+        cluster.event(id, "start", json!(period_ms)).unwrap();
+    }
+    (cluster, ids)
+}
+
+#[test]
+fn ticks_that_change_nothing_make_no_entries() {
+    let [few, many] = [1, 200].map(|count| {
+        let (mut cluster, _) = criers(count, &json!({}), 100);
+        let before = cluster.host(1).frames.bytes_sent;
+        cluster.run_for(5 * SECOND);
+        cluster.host(1).frames.bytes_sent - before
+    });
+    let (mut cluster, _) = criers(1, &json!({}), 100_000);
+    let before = cluster.host(1).frames.bytes_sent;
+    cluster.run_for(5 * SECOND);
+    let none = cluster.host(1).frames.bytes_sent - before;
+    assert!(few.max(many) < none + none / 4, "{none} bytes with no ticks, {few} with few and {many} with many");
+}
+
+#[test]
+fn a_tick_whose_only_effect_is_an_emit_does_not_run_again_under_the_next_owner() {
+    let (mut cluster, ids) = criers(1, &json!({ "cries": true }), PERIOD_MS);
+    let (began, ear) = (cluster.now(), cluster.id_on(2, "ear"));
+    cluster.create(&ear, Some("crier"), json!({ "heard": [] }), &[]).unwrap();
+    cluster.event(&ear, "listen", json!(ids[0])).unwrap();
+    // The clock is logged each second, which also logs a mark. The deaths fall at every phase of that.
+    for period in 1..=4 {
+        cluster.run_to(began + (period * PERIOD_MS + 40) * MS);
+        let owner = cluster.owner_of(&ids[0]).unwrap();
+        cluster.crash(owner, Crash::Kill);
+        cluster.run_for(SECOND + period * 100 * MS);
+        cluster.start(owner);
+    }
+    cluster.run_for(SECOND);
+    let heard = cluster.field(&ear, "heard");
+    let heard = Vec::from_iter(heard.as_array().unwrap().iter().map(|it| it.as_f64().unwrap() as u64));
+    assert!(heard.len() >= 2 && heard.is_sorted_by(|one, next| one < next), "{heard:?}");
+}
+
+#[test]
+fn a_batch_makes_no_timer_later_than_a_fiftieth_of_its_period() {
+    // Rounding and the node's steps add up to 4 ms to any timer.
+    for (count, period_ms, latest_ms) in
+        [(1, 4_000, 0..=4), (100, 50, 0..=4), (100, 500, 6..=12), (100, 4_000, 25..=36)]
+    {
+        let (mut cluster, ids) = criers(count, &json!({ "period": period_ms, "ticks": 0, "latest": 0 }), period_ms);
+        cluster.run_for(3 * period_ms * MS + SECOND);
+        let latest = ids.iter().map(|id| cluster.field(id, "latest").as_f64().unwrap() as u64).max().unwrap();
+        assert!(latest_ms.contains(&latest), "{latest} ms late, with {count} timers of {period_ms} ms");
+    }
+}

@@ -41,7 +41,7 @@ const CHORES: &[Chore] = &[
     lazy(|it| Some(it.next_report()), |it, cx| it.report_queued_letters(cx)),
     punctual(|it| it.next_urgent_report(), |it, cx| it.report_queued_letters(cx)),
     punctual(|it| at_once(it.triggers.order.is_stirred()), |it, cx| it.release_timers(cx)),
-    punctual(|it| it.on_shard_clock(it.next_timer_ms()), |it, cx| it.fire_timers(cx)),
+    punctual(|it| it.next_firing(), |it, cx| it.fire_timers(cx)),
     punctual(|it| it.on_shard_clock(it.triggers.redelivery.next_ms()), |it, cx| it.fire_retries(cx)),
     punctual(|it| it.on_shard_clock(it.running.handlers.next_ms()), |it, cx| it.expire_waits(cx)),
     punctual(|it| at_once(!it.running.ended.is_empty()), |it, cx| it.wake_ended(cx)),

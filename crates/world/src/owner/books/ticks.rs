@@ -1,4 +1,7 @@
 //! The owner's side of the marks that stand for ticks (`ledger/ticks.rs`).
+//!
+//! A mark makes no entry by itself. It joins the next that is logged, which has any effect of its ticks, and the clock is logged
+//! each second. So a new owner can repeat only ticks of the last second that did nothing, and those merely seem to be late.
 
 use super::Books;
 use crate::ledger::{Effect, EntryHeader, Forms};
@@ -9,10 +12,14 @@ const PRUNED_AFTER: usize = 1_024;
 
 #[derive(Default)]
 pub struct Marks {
-    /// The time of the open entry's mark, and that entry's header.
-    open: Option<(u64, EntryHeader)>,
-    /// The repeating timers that have rung since the last mark, by object and name. Any of them may still be waiting.
+    /// The time of the mark that the ticks so far need, until it is recorded.
+    owed_ms: Option<u64>,
+    /// The time of the open entry's mark.
+    open_ms: Option<u64>,
+    /// The repeating timers that have rung and may still be waiting, by object and name.
     rung: Vec<(Name, Name)>,
+    /// How many of those have had their tick under a mark.
+    taken: usize,
     pruned_len: usize,
 }
 
@@ -21,36 +28,63 @@ impl Books {
     #[inline]
     pub fn note_rung_tick(&mut self, id: Name, name: Name) {
         if self.marks.rung.len() >= 2 * self.marks.pruned_len + PRUNED_AFTER {
-            let (mut rung, now_ms) = (std::mem::take(&mut self.marks.rung), self.timer_ms());
-            rung.retain(|(id, name)| self.timer(id, name).is_some_and(|timer| timer.is_covered_by(now_ms)));
-            (self.marks.pruned_len, self.marks.rung) = (rung.len(), rung);
+            self.prune_rung_ticks();
         }
         self.marks.rung.push((id, name));
     }
 
-    /// Moves a timer on by its one due tick. Every timer that is due must have rung.
+    /// The time of a timer's tick, if that is due and a mark would stand for it.
+    fn waiting_tick(&self, (id, name): &(Name, Name)) -> Option<u64> {
+        self.timer(id, name).filter(|timer| timer.is_covered_by(self.timer_ms())).map(|timer| timer.due_ms)
+    }
+
+    fn prune_rung_ticks(&mut self) {
+        let mut rung = std::mem::take(&mut self.marks.rung);
+        rung.retain(|timer| self.waiting_tick(timer).is_some());
+        (self.marks.pruned_len, self.marks.taken, self.marks.rung) = (rung.len(), 0, rung);
+    }
+
+    /// Moves a timer on by its one due tick. Every timer that is due by `through_ms` must have rung.
     #[inline]
-    pub fn record_marked_tick(&mut self, id: &Name, name: &Name, header: EntryHeader) {
-        let through_ms = self.timer_ms();
-        if self.marks.open.is_none_or(|(marked_ms, _)| marked_ms != through_ms) {
+    pub fn take_marked_tick(&mut self, id: &Name, name: &Name, through_ms: u64) {
+        self.marks.owed_ms = Some(through_ms).filter(|_| self.marks.open_ms != Some(through_ms));
+        self.ledger.take_marked_tick(id, name, through_ms);
+        self.marks.taken += 1;
+        if self.marks.taken == self.marks.rung.len() {
+            debug_assert!(self.marks.rung.iter().all(|timer| self.waiting_tick(timer).is_none()));
+            self.marks.rung.clear();
+            (self.marks.taken, self.marks.pruned_len) = (0, 0);
+        }
+    }
+
+    pub fn owes_mark(&self) -> bool {
+        self.marks.owed_ms.is_some()
+    }
+
+    /// For an effect of a tick that makes no record, and for whoever needs the ledger to be what the log makes.
+    #[inline]
+    pub fn record_mark(&mut self, header: EntryHeader) {
+        if let Some(through_ms) = self.marks.owed_ms.take() {
             self.record(Effect::Ticks { through_ms }, header, Forms::Long);
             // An owner has moved each timer on already.
             self.ledger.unsettled_mark_ms = None;
-            self.marks.open = Some((through_ms, header));
+            self.marks.open_ms = Some(through_ms);
         }
-        self.ledger.take_marked_tick(id, name, through_ms);
     }
 
-    /// Ends an entry that has a mark with the ticks that it does not stand for.
+    /// Ends the open entry with the mark that is owed, and with the ticks that its mark does not stand for.
     #[inline]
-    pub(super) fn record_late_ticks(&mut self) {
-        let Some((through_ms, header)) = self.marks.open.take() else { return };
-        let mut rung = std::mem::take(&mut self.marks.rung);
-        for (id, name) in rung.drain(..) {
-            if let Some(due_ms) = self.timer(&id, &name).filter(|it| it.is_covered_by(through_ms)).map(|it| it.due_ms) {
+    pub(super) fn end_with_ticks(&mut self) {
+        let header = EntryHeader { clock_ms: self.clock_ms, unix_ms: self.unix_ms };
+        self.record_mark(header);
+        let Some(through_ms) = self.marks.open_ms.take() else { return };
+        for at in 0..self.marks.rung.len() {
+            if let Some(due_ms) = self.waiting_tick(&self.marks.rung[at]).filter(|due_ms| *due_ms <= through_ms) {
+                let (id, name) = self.marks.rung[at].clone();
                 self.record(Effect::LateTick { id, name, due_ms }, header, Forms::Long);
             }
         }
-        (self.marks.rung, self.marks.pruned_len) = (rung, 0);
+        // Those that have rung since the mark's time stay.
+        self.prune_rung_ticks();
     }
 }

@@ -9,6 +9,7 @@ use crate::owner::Owner;
 use crate::owner::books::outputs::Outgoing;
 use crate::owner::reading::homes;
 use crate::owner::running::turn::Turn;
+use crate::owner::triggers::timers::is_timer;
 use lanternfall_model::messages::{Purpose, feed_id};
 use lanternfall_model::{Name, Packed, is_of_avatar, streams, wire};
 use lanternfall_script::Emit;
@@ -58,6 +59,9 @@ impl Owner {
         }
         self.schedule.queues.charge(bytes * nodes.min(FEW_NODES));
         (handler.progress.had_effect, handler.progress.trace) = (true, Trace::Stands);
+        if is_timer(&handler.start) {
+            self.books.record_mark(self.books.header(cx));
+        }
         let made = (nodes > 0).then_some(cx.link.now);
         // Any other object's own streams get all its emits from this owner, in order.
         let order = if is_of_avatar(own) { 2 * self.books.revision + 1 } else { 0 };
