@@ -23,8 +23,9 @@ pub fn prefetch_spare<T>(vector: &[T], pushes: usize) {
     prefetch_bytes(vector.as_ptr_range().end.cast(), pushes * size_of::<T>());
 }
 
+/// Any address will do. With no bytes, it is the line that has `start`.
 #[inline(always)]
-pub(crate) fn prefetch_bytes(start: *const u8, bytes: usize) {
+pub fn prefetch_bytes(start: *const u8, bytes: usize) {
     let bytes = bytes.min(MOST_BYTES);
     for line in 0..bytes.div_ceil(LINE_BYTES) {
         prefetch_line(start.wrapping_add(line * LINE_BYTES));

@@ -48,6 +48,14 @@ impl Rounds {
         self.rounds[usize::from(is_light)].listed.push_back((self.now, position));
     }
 
+    /// In about the order of their turns.
+    #[inline]
+    pub fn listed(&self) -> impl Iterator<Item = usize> {
+        let [now, other] = [self.is_light_now, !self.is_light_now].map(|it| &self.rounds[usize::from(it)].listed);
+        let (first, later) = (now.range(..self.turns_left), now.range(self.turns_left..));
+        first.chain(other).chain(later).map(|(_, position)| *position)
+    }
+
     pub fn pop(&mut self) -> Option<usize> {
         while !self.is_empty() && (self.turns_left == 0 || self.allowance < 0) {
             self.is_light_now = !self.is_light_now;
