@@ -171,7 +171,8 @@ fn ticks_that_change_nothing_make_no_entries() {
     let before = cluster.host(1).frames.bytes_sent;
     cluster.run_for(5 * SECOND);
     let none = cluster.host(1).frames.bytes_sent - before;
-    assert!(few.max(many) < none + none / 4, "{none} bytes with no ticks, {few} with few and {many} with many");
+    // One tick in 256 is logged, to renew its serial.
+    assert!(few.max(many) < 2 * none, "{none} bytes with no ticks, {few} with few and {many} with many");
 }
 
 #[test]
