@@ -76,6 +76,8 @@ Each of these gave another result than 0.3.0, and each has a case in `reaches.te
 | A teller totalled a pot without an accepted bid | A younger handler's send left at once | See [premises](#premises) |
 | A callee's burn failed, and a younger trade got the item | The trade's vote had been fetched early | A vote waits for older calls to its party |
 | Two guilds that gave to each other got `conflict`, if either had a timer | Each tick sealed all ranks, so no write could pass | An ended turn is put as early as its uses allow |
+| After that cure, a handler saw a later timer's change without an earlier one's, and likewise for one client's events | Those had been kept in order only by the seal | The order of timers is a premise. An ended event seals its client's earlier ones, against clients only. |
+| Events that waited long for rivals timed out half done | Each lost knock was charged to the first letter | Only the last knock is |
 | A callee's `_init` could not call back | Its owner said "brief" while the start ran | It says so only once the start has ended |
 
 ## What failed first

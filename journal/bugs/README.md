@@ -617,3 +617,4 @@ Up to 94 they are the bugs of 62b93f0, ranked within their kinds. Those from 100
 | [8701](8701-a-half-restored-world-serves-replicas.md) | A half-restored world answered reads of replicas, and streams | Fixed |
 | [9300](9300-a-restore-across-the-finish-changes-keys.md) | A restore across the finish of an upgrade gave a timer's kept emits new keys | Fixed |
 | [8402](8402-roll-calls-without-end.md) | Roll calls multiplied without end | Fixed |
+| [9000](9000-a-closing-view-passes-an-older-write.md) | A closing view passed an older handler's last write | Fixed |

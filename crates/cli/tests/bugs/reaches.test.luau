@@ -544,3 +544,39 @@ test("options from the state may say `hold = true`", function()
     assert(sim.now() - since > 300, "it has not waited")
     sim.wait(first)
 end)
+
+local REFUND = "function m.refund(self) self.state.refunded = self.state.closed and not self.state.paid end\n"
+
+for title, close in { ["one turn"] = "", ["a reach"] = 'pay("c1:cell-1"); pay("c1:cell-1");' } do
+    test(`no one sees a later timer of {title} without an earlier one`, function()
+        open(
+            `{REFUND}function m.arm() world.after(100, "_pay"); world.after(200, "_close") end\n`
+                .. 'function m._pay(self) pay("slow:cell"); pay("slow:cell"); self.state.paid = true end\n'
+                .. `function m._close(self) {close} self.state.closed = true end`
+        )
+        sim.wait(start("arm"))
+        sim.advance(650)
+        sim.wait(start("refund"))
+        sim.advance(1000)
+        assert(not sim.get("hall:it").state.refunded)
+    end)
+end
+
+test("no client sees a client's later event without its earlier one, which has had an effect", function()
+    open(
+        `{REFUND}function m.settle(self) self.state.n = 1; pay("slow:cell"); pay("slow:cell"); self.state.paid = true end\n`
+            .. 'function m.close(self) pay("c1:cell-1"); pay("c1:cell-1"); self.state.closed = true end'
+    )
+    start("settle")
+    sim.advance(350)
+    start("close")
+    sim.advance(200)
+    sim.wait(start("refund"))
+    assert(not sim.get("hall:it").state.refunded)
+end)
+
+test("a long wait for rivals costs a first letter none of its time", function()
+    open('function m.go(self) self.state.n += 1; pay("slow:cell"); pay("c1:cell-1"); pay("slow:cell") end', { n = 0 })
+    crowd("go")
+    expect(n_of("slow:cell"), 2 * N)
+end)

@@ -151,3 +151,36 @@ fn handlers_go_one_at_a_time_until_the_finish_and_a_holder_outlasts_it() {
     queue.into_iter().for_each(|request| _ = hall.cluster.wait(request).unwrap());
     assert!(hall.serve("two_calls", 1, 12) < SECOND);
 }
+
+#[test]
+fn a_closing_view_waits_for_an_older_handlers_last_write() {
+    let source = r#"
+        local function add(id, xp) world.write(id, { add = { xp = xp } }) end
+        return {
+            move = function(_, event) add(event.args[1], -1); add(event.args[2], 1) end,
+            audit = function(_, event)
+                local first = world.read(event.args[1], { fresh = true }).state.xp
+                add(event.args[3], 1)
+                if event.args[4] then world.read(event.args[3], { fresh = true }) end
+                return first + world.read(event.args[2], { fresh = true }).state.xp
+            end,
+        }"#;
+    for has_other_view in [false, true] {
+        let Hall { mut cluster, members, .. } = Hall::new(Setup::new(5, 1), 3);
+        cluster.deploy("mover", source).unwrap();
+        let mover = cluster.id_on(1, "mover");
+        cluster.create(&mover, Some("mover"), json!({}), &[]).unwrap();
+        let late = members[1].clone();
+        cluster.hold(move |message| {
+            matches!(message, PeerMessage::Letters(batch) if batch.letters.iter().any(|it| it.1.to == late))
+        });
+        let args = json!([members[0], members[1], members[2], has_other_view]);
+        let moving = cluster.begin_event(&mover, "move", args.clone());
+        cluster.run_for(150 * MS);
+        let audit = cluster.begin_event(&mover, "audit", args);
+        cluster.run_for(400 * MS);
+        cluster.let_go();
+        assert_eq!(cluster.wait_for_result(audit), Ok(json!(0)));
+        cluster.wait(moving).unwrap();
+    }
+}

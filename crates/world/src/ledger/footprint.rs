@@ -48,6 +48,8 @@ pub enum Part<'a> {
     Callees,
     /// A reach reads this for each object that it may call. No one changes it.
     Callee(&'a [u8]),
+    /// The first turn of each timer's run changes this.
+    TimersOrder,
 }
 
 impl Part<'_> {
@@ -70,6 +72,8 @@ impl Part<'_> {
             Part::Sensors => (11, 0),
             Part::Others => (12, 0),
             Part::Outside => (14, 0),
+            // No source has an empty name.
+            Part::TimersOrder => (NAMED + 13, 0),
             Part::Callees => (15, 0),
             Part::Callee(name) => (NAMED + 15, xxh3_64(name)),
             Part::Other(name) => (NAMED + 12, xxh3_64(name)),
@@ -288,7 +292,9 @@ impl Footprint {
     pub fn premises(&self) -> Footprint {
         let is_premise = |used: &Use| match used.mode() {
             Mode::Reads => used.lies_in(Part::Object) && !self.has(used.with(Mode::Changes)),
-            Mode::Changes => [Part::State, Part::Stores, Part::Timers].into_iter().any(|part| used.lies_in(part)),
+            Mode::Changes => {
+                [Part::State, Part::Stores, Part::Timers, Part::TimersOrder].into_iter().any(|part| used.lies_in(part))
+            }
             Mode::ReadsSome | Mode::ChangesSome => false,
         };
         self.iter().filter(is_premise).collect()

@@ -86,6 +86,9 @@ impl Owner {
 
     pub(super) fn drop_intent(&mut self, handler: &mut Handler) {
         if handler.draft.as_mut().is_some_and(|draft| std::mem::take(&mut draft.seat.has_intent)) {
+            if handler.open_knock().is_none() {
+                handler.draft().seat.forgive_knock();
+            }
             let key = key(&handler.start);
             self.gate_mut(&key).intents.remove(handler.id);
             self.test_knocks_behind(&key, handler.id, None);

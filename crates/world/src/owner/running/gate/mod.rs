@@ -125,6 +125,8 @@ pub struct Gates {
     /// Idle ones, which keep their allocations. Each declared letter of a quiet object opens a gate and closes it.
     #[expect(clippy::vec_box, reason = "the boxes move in and out of `by_object`")]
     spare: Vec<Box<Gate>>,
+    /// Above the ranks of all gates that have closed. So an object's ranks go on rising, though its gate is forgotten.
+    first_rank: u64,
     /// Those whose lines may be able to move.
     stirred: Vec<Key>,
     /// When to test a waiter again, by its place in the line.
@@ -149,7 +151,11 @@ impl Gates {
     }
 
     fn open(&mut self, key: Key) -> &mut Gate {
-        self.by_object.entry(key).or_insert_with(|| self.spare.pop().unwrap_or_default())
+        self.by_object.entry(key).or_insert_with(|| {
+            let mut gate = self.spare.pop().unwrap_or_default();
+            gate.ranks.next_rank = self.first_rank;
+            gate
+        })
     }
 
     /// Has the line looked at after this piece of work, or forgets a gate that no one uses.
@@ -161,6 +167,8 @@ impl Gates {
             let mut idle = self.by_object.remove(&key).expect("just seen");
             (idle.knocks, idle.tracing, idle.line.favoured, idle.ranks.usual_trip_ms) = Default::default();
             idle.ranks.favours_brief = false;
+            idle.ranks.passing.unseal();
+            self.first_rank = self.first_rank.max(idle.ranks.next_rank);
             if self.spare.len() < SPARE_GATES {
                 self.spare.push(idle);
             }
@@ -173,6 +181,10 @@ impl Gates {
         self.of(start).is_some_and(|gate| {
             !gate.holders.is_empty() || gate.ranks.has_sharers() || gate.ranks.has_reaches() || !gate.line.is_idle()
         })
+    }
+
+    fn next_rank(&self, key: &Key) -> u64 {
+        self.by_object.get(key).map_or(self.first_rank, |gate| gate.ranks.next_rank)
     }
 
     pub fn has_waiters(&self, start: &Start) -> bool {
@@ -241,6 +253,10 @@ impl Turn {
         self.progress.claim.as_ref().is_some_and(|claim| claim.rank().is_some() || claim.role == Role::Finishes)
     }
 
+    fn has_reserved_targets(&self) -> bool {
+        self.draft.as_ref().is_some_and(|draft| draft.seat.has_reserved_targets)
+    }
+
     /// Whether it is a draft that keeps an intent or some targets.
     pub fn has_reserved(&self) -> bool {
         self.draft.as_ref().is_some_and(|draft| draft.seat.has_intent || draft.seat.has_reserved_targets)
@@ -285,8 +301,12 @@ impl Owner {
             self.confirm_intent(handler);
         }
         let old = std::mem::replace(&mut handler.progress.claim, claim);
-        let claim = handler.progress.claim.as_ref();
         let old_rank = old.as_ref().and_then(|old| old.rank());
+        let finishes = |claim: &Option<Arc<Claim>>| claim.as_ref().is_some_and(|claim| claim.role == Role::Finishes);
+        if finishes(&handler.progress.claim) && !finishes(&old) {
+            handler.recall.closing_rank = Some(old_rank.unwrap_or(self.gates().next_rank(&key)));
+        }
+        let claim = handler.progress.claim.as_ref();
         let next = claim.filter(|claim| old_rank.is_some() && claim.rank() == old_rank);
         // A knock that waits for a holder must find it among the ranks.
         if handler.reach_rank().is_some() && next.is_none() {
@@ -302,7 +322,7 @@ impl Owner {
         }
         if let Some(rank) = handler.reach_rank() {
             let past = std::mem::take(&mut self.gates_mut().past_of_next_claim);
-            self.gate_mut(&key).ranks.passing.note(rank, &past);
+            self.gate_mut(&key).ranks.passing.note(rank, &past, handler.session);
         } else if next.is_none() {
             self.running.handlers.gates.enter(handler, now_ms);
         }

@@ -9,6 +9,7 @@ use super::ranks::Rank;
 use super::scope::Scope;
 use crate::ledger::Footprint;
 use lanternfall_model::Map;
+use std::collections::BTreeSet;
 
 #[derive(Default)]
 pub struct Passing {
@@ -17,10 +18,19 @@ pub struct Passing {
     index: Index,
     /// No one may count as earlier than the ranks below this.
     sealed_before: Rank,
+    /// No client's request may either, since a later request of one of their clients has ended. A script's write or call still
+    /// may: it is in no client's order, and a deadlock would otherwise refuse it.
+    sealed_to_clients_before: Rank,
+    /// The session of each handler with a reach that has one, and the same by session.
+    sessions: Map<Rank, u64>,
+    by_session: BTreeSet<(u64, Rank)>,
 }
 
 impl Passing {
-    pub fn note(&mut self, rank: Rank, used: &Footprint) {
+    pub fn note(&mut self, rank: Rank, used: &Footprint, session: Option<u64>) {
+        if let Some(session) = session.filter(|session| self.sessions.insert(rank, *session).is_none()) {
+            self.by_session.insert((session, rank));
+        }
         let past = self.pasts.entry(rank).or_default();
         if !used.iter().all(|used| past.has(used)) {
             self.index.remove(rank, past);
@@ -37,6 +47,10 @@ impl Passing {
     pub fn end(&mut self, rank: Rank, reach: &Footprint) {
         let Some(past) = self.pasts.remove(&rank) else { return };
         self.index.remove(rank, &past);
+        if let Some(session) = self.sessions.remove(&rank) {
+            self.by_session.remove(&(session, rank));
+            self.seal_behind_client(Some(session), rank);
+        }
         let leaders = [&past, reach].map(|used| self.index.last_clash_before(used, rank));
         self.seal_before(leaders.into_iter().max().flatten().map_or(0, |last| last + 1));
     }
@@ -45,10 +59,23 @@ impl Passing {
         self.sealed_before = self.sealed_before.max(rank);
     }
 
+    /// A request that passes no one has ended, and so comes after its client's earlier ones.
+    pub fn seal_behind_client(&mut self, session: Option<u64>, end: Rank) {
+        let earlier = session.and_then(|session| self.by_session.range((session, 0)..(session, end)).next_back());
+        self.sealed_to_clients_before = self.sealed_to_clients_before.max(earlier.map_or(0, |(_, rank)| rank + 1));
+    }
+
+    /// For a gate that is put aside, and will serve another object.
+    pub fn unseal(&mut self) {
+        self.sealed_before = 0;
+        self.sealed_to_clients_before = 0;
+    }
+
     /// The oldest rank that a turn with these uses can come before.
-    pub fn place_of(&self, used: &Footprint, scope: Option<&Scope>) -> Rank {
+    pub fn place_of(&self, used: &Footprint, scope: Option<&Scope>, is_letter: bool) -> Rank {
         let of_source = scope.and_then(|scope| self.index.users_of(scope.source?)?.back().copied());
         let last = self.index.last_clash_before(used, Rank::MAX).max(of_source);
-        last.map_or(0, |last| last + 1).max(self.sealed_before)
+        let of_clients = if is_letter { 0 } else { self.sealed_to_clients_before };
+        last.map_or(0, |last| last + 1).max(self.sealed_before).max(of_clients)
     }
 }

@@ -228,7 +228,13 @@ impl Ranks {
 
     /// The last reach that keeps out any other turn, which has used this. Its code ahead must be clear too, since its later
     /// turns are not compared again.
-    pub fn last_reach_against(&self, used: &Footprint, scope: Option<&Scope>, may_pass: bool) -> Option<Rank> {
+    pub fn last_reach_against(
+        &self,
+        used: &Footprint,
+        scope: Option<&Scope>,
+        may_pass: bool,
+        is_letter: bool,
+    ) -> Option<Rank> {
         if scope.is_some_and(|scope| scope.may_use_anything) {
             return self.last_reach();
         }
@@ -239,8 +245,9 @@ impl Ranks {
             posted.filter_map(|ranks| ranks.back().copied()).max()
         });
         let firm = self.by.premises.last_clash_before(all, Rank::MAX).max(of_letters);
-        let passes =
-            || self.by.reaches.first_clash(all).is_some_and(|first| self.passing.place_of(all, scope) <= first);
+        let passes = || {
+            self.by.reaches.first_clash(all).is_some_and(|first| self.passing.place_of(all, scope, is_letter) <= first)
+        };
         self.by.reaches.last_clash_before(all, Rank::MAX).filter(|_| !(may_pass && passes())).max(firm)
     }
 

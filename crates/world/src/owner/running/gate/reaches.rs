@@ -197,7 +197,7 @@ impl Owner {
         }
         cx.link.witness.note_path(FastPath::Reach);
         self.gates_mut().past_of_next_claim = past;
-        let rank = self.gates().by_object.get(&key).map_or(0, |gate| gate.ranks.next_rank);
+        let rank = self.gates().next_rank(&key);
         let role = Role::Reaches { rank, letters: self.letters_of(handler, actions), premises };
         let claim = Claim::new(new_token(&handler.start.event.object, cx), role, reach);
         Some(Ok(Some(Arc::new(Claim { is_reader, ..claim }))))

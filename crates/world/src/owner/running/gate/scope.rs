@@ -7,6 +7,7 @@ use crate::ledger::{Awaited, Footprint, Mode, Part, Use};
 use crate::owner::running::handlers::Handler;
 use crate::owner::running::turn::{Actions, spawn_id};
 use crate::owner::trading::live::Trades;
+use crate::owner::triggers::timers::is_timer;
 use lanternfall_model::Name;
 use lanternfall_script::Call;
 use smallvec::SmallVec;
@@ -68,6 +69,10 @@ impl Scope {
         }
         if let Some(view) = handler.start.event.view.as_ref().filter(|_| handler.notes.is_empty()) {
             now.add_use(use_of(&view.id));
+        }
+        // An object's timers take effect in the order in which they fall due.
+        if handler.notes.is_empty() && is_timer(&handler.start) {
+            now.add(Part::TimersOrder, Mode::Changes);
         }
         let voted = handler.recall.trade.map(|number| trades.awaited(number));
         for on in voted.iter().chain(handler.recall.calls()).chain(handler.progress.waits.iter().map(|wait| &wait.on)) {

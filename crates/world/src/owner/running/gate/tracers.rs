@@ -306,7 +306,7 @@ impl Owner {
         let job = self.job_of(object, party)?;
         match (party, job.caller.sender()) {
             (Party::Write(_), _) => {
-                let keeper = self.keeper_of(object, &job.op, job.callers())?;
+                let keeper = self.keeper_of(job)?;
                 let is_start = self.running.handlers.by_id.get(&keeper).is_some_and(|it| it.start.is_init);
                 Some(if is_start { Next::Start(keeper) } else { Next::Keeper(keeper) })
             }

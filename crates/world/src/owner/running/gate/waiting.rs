@@ -93,6 +93,11 @@ impl Seat {
         call.spent_ms = (call.spent_ms + running_ms).min(now_ms - moved_ms);
     }
 
+    /// Rivals have made its knock useless, so the letter gets back the time that the knock has taken.
+    pub(super) fn forgive_knock(&mut self) {
+        self.calls.iter_mut().for_each(|call| call.spent_ms = 0);
+    }
+
     /// Fails the call at which it waits, and says whether it has. A script that keeps trying is paced.
     fn give_up_call(&mut self) -> bool {
         let is_repeat = self.calls.iter().any(|call| call.is_hopeless);
@@ -329,8 +334,9 @@ impl Owner {
             && gate.ranks.targets_at(rank).iter().any(|to| cx.link.is_down(cx.link.routes.shard_of(to))));
         let lets_go = is_overdue
             && blocker != Blocker::Answer
-            && handler
-                .is_some_and(|id| gate.holders.is_only_a_draft(id) || self.running.handlers.by_id[&id].has_reserved());
+            && handler.is_some_and(|id| {
+                gate.holders.is_only_a_draft(id) || self.running.handlers.by_id[&id].has_reserved_targets()
+            });
         // Only a wait that its script's author cannot see keeps its client's later requests back.
         let waits_in_rank = matches!(need, Need::Turn { keeps: Keeps::Reach, .. })
             && (self.obstacle(gate, &asker, need).is_some() || gate.line.bar_before(place, need).is_some());

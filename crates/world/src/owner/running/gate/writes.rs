@@ -10,7 +10,6 @@ use crate::context::Context;
 use crate::ledger::{Footprint, Mode, Part};
 use crate::owner::Owner;
 use crate::request::{Caller, Job};
-use lanternfall_model::backup::Callers;
 use lanternfall_model::protocol::{Op, Write};
 use lanternfall_model::{Error, MS, Micros, Name, limits};
 
@@ -25,6 +24,7 @@ impl Asker<'_> {
     pub fn of_write(job: &Job) -> Asker<'_> {
         Asker {
             callers: job.callers(),
+            is_letter: job.sender().is_some(),
             client: job.is_ordered.then_some(Client { session: job.origin.session, is_for_avatar: false }),
             passes_start: passes_start(&job.op),
             ..Asker::default()
@@ -68,11 +68,10 @@ pub fn footprint_of_write(write: &Write) -> Footprint {
 
 impl Owner {
     /// The holder or sharer that would keep out this write, or this event if it could not pass.
-    pub(in crate::owner) fn keeper_of(&self, id: &Name, op: &Op, callers: Option<&Callers>) -> Option<u64> {
-        let (_, gate) = self.gate_at(id)?;
-        let need = footprint_of(op).map_or_else(|| Need::bare(Keeps::Nothing), Need::Write);
-        let asker = Asker { callers, passes_start: passes_start(op), ..Asker::default() };
-        gate.handler_of(self.obstacle(gate, &asker, &need)?)
+    pub(in crate::owner) fn keeper_of(&self, job: &Job) -> Option<u64> {
+        let (_, gate) = self.gate_at(&job.object)?;
+        let need = footprint_of(&job.op).map_or_else(|| Need::bare(Keeps::Nothing), Need::Write);
+        gate.handler_of(self.obstacle(gate, &Asker::of_write(job), &need)?)
     }
 
     #[inline]
@@ -87,7 +86,7 @@ impl Owner {
     #[inline]
     pub(in crate::owner) fn is_write_kept_out(&self, job: &Job) -> bool {
         (job.op.is_write() || matches!(job.op, Op::Delete))
-            && self.keeper_of(&job.object, &job.op, job.callers()).is_some()
+            && self.keeper_of(job).is_some()
             && !(matches!(job.op, Op::Delete) && self.has_runaway(&job.object))
     }
 
@@ -175,7 +174,7 @@ impl Owner {
             && let Some(used) = footprint_of(&job.op)
         {
             let passing = &mut self.gate_mut(&key).ranks.passing;
-            passing.seal_before(passing.place_of(&used, None));
+            passing.seal_before(passing.place_of(&used, None, job.sender().is_some()));
         }
     }
 }
