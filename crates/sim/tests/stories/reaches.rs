@@ -170,9 +170,8 @@ fn a_closing_view_waits_for_an_older_handlers_last_write() {
         cluster.deploy("mover", source).unwrap();
         let mover = cluster.id_on(1, "mover");
         cluster.create(&mover, Some("mover"), json!({}), &[]).unwrap();
-        let late = members[1].clone();
-        cluster.hold(move |message| {
-            matches!(message, PeerMessage::Letters(batch) if batch.letters.iter().any(|it| it.1.to == late))
+        cluster.hold(|message| {
+            matches!(message, PeerMessage::Letters(batch) if batch.letters.iter().any(|it| it.1.to.contains("member1-")))
         });
         let args = json!([members[0], members[1], members[2], has_other_view]);
         let moving = cluster.begin_event(&mover, "move", args.clone());
