@@ -50,13 +50,13 @@ pub enum Welcome {
     },
 }
 
-pub fn header_of(frame: &[u8]) -> [u8; HEADER_BYTES] {
-    (frame.len() as u32).to_le_bytes()
+pub fn header_for(frame_bytes: usize) -> [u8; HEADER_BYTES] {
+    (frame_bytes as u32).to_le_bytes()
 }
 
 /// Appends `frame` to a stream of bytes, with its length.
 pub fn put_frame(stream: &mut Vec<u8>, frame: &[u8]) {
-    stream.extend_from_slice(&header_of(frame));
+    stream.extend_from_slice(&header_for(frame.len()));
     stream.extend_from_slice(frame);
 }
 

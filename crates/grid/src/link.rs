@@ -2,9 +2,9 @@
 
 use crate::beat::rest_for;
 use crate::bundle::{Head, PacketHead, Target};
-use crate::queue::Queue;
+use crate::queue::{Queue, Slices, consume_all, fronts};
 use crate::shorthand::{Reader, Writer};
-use crate::{Class, LinkId, Opening, StationId, is_client};
+use crate::{Class, LinkId, Opening, StationId, Wires, is_client};
 use lanternfall_model::{MS, Micros, wire};
 use std::collections::VecDeque;
 
@@ -172,13 +172,25 @@ impl Link {
         !is_client(self.peer) && now < self.last_packet_at + rest_for(self.peer_period, period)
     }
 
-    /// Returns how many bytes left the queues.
-    pub fn write_packet(&mut self, now: Micros, period: Micros, packet: &mut Vec<u8>) -> usize {
+    /// `head` is only scratch. Returns how many bytes left the queues, and the packet's size.
+    pub fn send_packet(
+        &mut self,
+        now: Micros,
+        period: Micros,
+        head: &mut Vec<u8>,
+        wires: &mut impl Wires,
+    ) -> (usize, usize) {
         let (echo, heard_at) = self.last_heard.unwrap_or((0, now));
         let wants_answer = self.wants_answer;
-        wire::put(packet, &PacketHead { sent: now, echo, echo_age: now - heard_at, period, wants_answer });
-        let taken = self.queues.iter_mut().zip(PACKET_BYTES).map(|(queue, most)| queue.take(packet, most)).sum();
-        (self.write_at, self.blocked_bytes, self.last_packet_bytes) = (Micros::MAX, 0, packet.len());
+        head.clear();
+        wire::put(head, &PacketHead { sent: now, echo, echo_age: now - heard_at, period, wants_answer });
+        let mut packet = Slices::from_slice(&[&head[..]]);
+        let sizes = fronts(&self.queues, PACKET_BYTES, &mut packet);
+        wires.send(self.id, &packet);
+        drop(packet);
+        consume_all(&mut self.queues, sizes);
+        let taken: usize = sizes.iter().sum();
+        (self.write_at, self.blocked_bytes, self.last_packet_bytes) = (Micros::MAX, 0, head.len() + taken);
         self.last_packet_at = now;
         self.wants_answer &= self.queued_bytes() > 0;
         if wants_answer {
@@ -187,7 +199,7 @@ impl Link {
         if taken >= LARGE_BYTES {
             self.unechoed.push_back(now);
         }
-        taken
+        (taken, self.last_packet_bytes)
     }
 
     /// Its socket is full, so the peer has bundles to answer.

@@ -1,6 +1,6 @@
 //! What passes between a node and its switch. A turn usually makes one batch each way.
 
-use crate::queue::Queue;
+use crate::queue::{Queue, Slices, consume_all, fronts};
 use crate::{Beat, Class, StationId};
 use lanternfall_model::directory::Bulletin;
 use lanternfall_model::{Error, Micros, NodeId, wire};
@@ -137,21 +137,31 @@ impl Commands {
         !self.is_held && self.lines.iter().zip(CREDIT_BYTES).any(|(line, credit)| line.len() > credit)
     }
 
-    /// Fills `batch` with the front of each line, for `Switch::handle_commands`. Says whether there was anything.
+    /// Gives `send` a batch with the front of each line, if there is anything. Each slice has whole commands, for
+    /// `Switch::handle_commands`.
+    pub fn send_batch<T>(&mut self, send: impl FnOnce(&[&[u8]]) -> T) -> Option<T> {
+        let request = std::mem::take(&mut self.wants_second_reading).then(|| wire::encode(&Command::ReadAgain));
+        if self.is_held {
+            return request.map(|request| send(&[&request]));
+        }
+        let answer;
+        let mut batch = Slices::from_iter(request.as_deref());
+        let sizes = fronts(&self.lines, BATCH_BYTES, &mut batch);
+        let is_all_said = (0..sizes.len()).all(|at| sizes[at] == self.lines[at].len() || at == Class::Bulk as usize);
+        if let Some(beat) = self.answer.take_if(|_| is_all_said) {
+            answer = wire::encode(&Command::Answer(beat));
+            batch.push(&answer);
+        }
+        let outcome = (!batch.is_empty()).then(|| send(&batch));
+        drop(batch);
+        consume_all(&mut self.lines, sizes);
+        outcome
+    }
+
+    /// Fills `batch` with the same. Says whether there was anything.
     pub fn take_batch(&mut self, batch: &mut Vec<u8>) -> bool {
         batch.clear();
-        if std::mem::take(&mut self.wants_second_reading) {
-            wire::put(batch, &Command::ReadAgain);
-        }
-        if self.is_held {
-            return !batch.is_empty();
-        }
-        self.lines.iter_mut().zip(BATCH_BYTES).for_each(|(line, most)| _ = line.take(batch, most));
-        let is_all_said = self.lines.iter().enumerate().all(|(at, line)| line.len() == 0 || at == Class::Bulk as usize);
-        if let Some(beat) = self.answer.take_if(|_| is_all_said) {
-            wire::put(batch, &Command::Answer(beat));
-        }
-        !batch.is_empty()
+        self.send_batch(|slices| slices.iter().for_each(|slice| batch.extend_from_slice(slice))).is_some()
     }
 }
 

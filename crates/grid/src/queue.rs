@@ -1,6 +1,7 @@
 //! Bytes that wait to be written, and leave in whole pieces.
 
 use lanternfall_model::prefetch_spare;
+use smallvec::SmallVec;
 use std::collections::VecDeque;
 
 /// A bundle with one request or answer.
@@ -9,6 +10,9 @@ pub const PIECE_BYTES: usize = 128;
 const CUT_BYTES: usize = 16 << 10;
 /// A long queue is kept in parts of this size, since one buffer that doubles would take several times its contents.
 const PART_BYTES: usize = 512 << 10;
+
+/// The slices that make up a packet or a batch. They go to its socket from where they lie, since a copy would miss the cache.
+pub type Slices<'a> = SmallVec<[&'a [u8]; 8]>;
 
 #[derive(Default)]
 struct Part {
@@ -25,12 +29,18 @@ pub struct Queue {
 }
 
 impl Part {
-    /// Moves pieces to `into` until it is `end` long. Says whether that was all of them.
-    fn take(&mut self, into: &mut Vec<u8>, end: usize) -> bool {
-        while self.start < self.bytes.len() && into.len() < end {
-            let cut = self.cuts.pop_front().unwrap_or(self.bytes.len());
-            into.extend_from_slice(&self.bytes[std::mem::replace(&mut self.start, cut)..cut]);
-        }
+    /// The first pieces, until they reach `budget` bytes.
+    fn front(&self, budget: usize) -> &[u8] {
+        let cut = self.cuts.iter().find(|cut| **cut - self.start >= budget);
+        &self.bytes[self.start..cut.copied().unwrap_or(self.bytes.len())]
+    }
+
+    /// Drops as many of `bytes` as it has, and counts them off. Says whether it is now empty.
+    fn consume(&mut self, bytes: &mut usize) -> bool {
+        let count = (*bytes).min(self.bytes.len() - self.start);
+        *bytes -= count;
+        self.start += count;
+        while self.cuts.pop_front_if(|cut| *cut <= self.start).is_some() {}
         self.start == self.bytes.len()
     }
 }
@@ -62,23 +72,56 @@ impl Queue {
         bytes.len() - before
     }
 
-    /// Moves pieces to `into` until they reach about `budget` bytes, and returns their size.
-    pub fn take(&mut self, into: &mut Vec<u8>, budget: usize) -> usize {
-        let (before, end) = (into.len(), into.len().saturating_add(budget));
-        while self.full.pop_front_if(|part| part.take(into, end)).is_some() {}
-        if self.last.take(into, end) {
+    /// Adds pieces to `slices` until they reach about `budget` bytes, and returns their size. They stay until `consume`.
+    #[inline]
+    pub fn front<'a>(&'a self, budget: usize, slices: &mut Slices<'a>) -> usize {
+        let (mut parts, mut size) = (self.full.iter().chain([&self.last]), 0);
+        while size < budget.min(self.len) {
+            let slice = parts.next().expect("the parts hold `len` bytes").front(budget - size);
+            size += slice.len();
+            slices.push(slice);
+        }
+        size
+    }
+
+    /// Takes a size that `front` has returned.
+    #[inline]
+    pub fn consume(&mut self, mut bytes: usize) {
+        if bytes == 0 {
+            return;
+        }
+        self.len -= bytes;
+        while self.full.pop_front_if(|part| part.consume(&mut bytes)).is_some() {}
+        if self.last.consume(&mut bytes) {
             self.last.start = 0;
             self.last.bytes.clear();
             self.last.bytes.shrink_to(PART_BYTES);
         }
-        self.len -= into.len() - before;
-        into.len() - before
     }
+}
+
+/// The `front` of each queue, by its own budget.
+#[inline]
+pub fn fronts<'a, const N: usize>(queues: &'a [Queue; N], budgets: [usize; N], slices: &mut Slices<'a>) -> [usize; N] {
+    std::array::from_fn(|at| queues[at].front(budgets[at], slices))
+}
+
+#[inline]
+pub fn consume_all<const N: usize>(queues: &mut [Queue; N], sizes: [usize; N]) {
+    queues.iter_mut().zip(sizes).for_each(|(queue, size)| queue.consume(size));
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    fn take(queue: &mut Queue, into: &mut Vec<u8>, budget: usize) {
+        let mut slices = Slices::new();
+        let size = queue.front(budget, &mut slices);
+        assert!(size >= budget.min(queue.len()) && size <= budget.saturating_add(CUT_BYTES + 20_000));
+        slices.into_iter().for_each(|slice| into.extend(slice));
+        queue.consume(size);
+    }
 
     #[test]
     fn a_long_queue_gives_its_pieces_whole_and_in_order_and_takes_little_more_than_their_size() {
@@ -90,13 +133,13 @@ mod tests {
             pushed.extend(piece);
             ends.push(pushed.len());
             if number % 8 == 0 {
-                queue.take(&mut taken, random.usize(1..60_000));
+                take(&mut queue, &mut taken, random.usize(1..60_000));
                 assert!(ends.binary_search(&taken.len()).is_ok());
             }
             let memory: usize = queue.full.iter().chain([&queue.last]).map(|part| part.bytes.capacity()).sum();
             assert!(queue.len() == pushed.len() - taken.len() && memory < queue.len() + 4 * PART_BYTES);
         }
-        queue.take(&mut taken, usize::MAX);
+        take(&mut queue, &mut taken, usize::MAX);
         assert!(queue.len() == 0 && taken == pushed);
     }
 }

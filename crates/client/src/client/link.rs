@@ -221,7 +221,7 @@ impl Wires for Links {
         self.open.get(&link).is_some_and(Socket::has_room)
     }
 
-    fn send(&mut self, link: LinkId, packet: &[u8]) {
+    fn send(&mut self, link: LinkId, packet: &[&[u8]]) {
         self.open.get_mut(&link).expect("it has room").send(packet);
     }
 }

@@ -81,10 +81,12 @@ impl Socket {
         self.unwritten.len() - self.written < UNWRITTEN_BYTES
     }
 
-    pub fn send(&mut self, packet: &[u8]) {
+    pub fn send(&mut self, packet: &[&[u8]]) {
         self.unwritten.drain(..std::mem::take(&mut self.written));
-        self.unwritten.reserve(transport::HEADER_BYTES + packet.len());
-        transport::put_frame(&mut self.unwritten, packet);
+        let size = packet.iter().map(|slice| slice.len()).sum();
+        self.unwritten.reserve(transport::HEADER_BYTES + size);
+        self.unwritten.extend(transport::header_for(size));
+        packet.iter().for_each(|slice| self.unwritten.extend_from_slice(slice));
         self.flush();
     }
 

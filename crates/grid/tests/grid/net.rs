@@ -60,8 +60,8 @@ impl Wires for Output {
         !self.full_links.contains(&link)
     }
 
-    fn send(&mut self, link: LinkId, packet: &[u8]) {
-        self.packets.push((link, packet.to_vec()));
+    fn send(&mut self, link: LinkId, packet: &[&[u8]]) {
+        self.packets.push((link, packet.concat()));
     }
 }
 
@@ -70,8 +70,8 @@ impl NodeWires for Output {
         !self.paused_nodes.contains(&node)
     }
 
-    fn deliver(&mut self, node: NodeId, batch: &[u8]) {
-        self.batches.push((node, batch.to_vec()));
+    fn deliver(&mut self, node: NodeId, batch: &[&[u8]]) {
+        self.batches.push((node, batch.concat()));
     }
 }
 

@@ -113,9 +113,9 @@ impl<T> Pool<T> {
     }
 
     /// Sends a frame, unless the member is gone.
-    pub fn send(&mut self, id: StreamId, frame: &[u8]) {
+    pub fn send(&mut self, id: StreamId, frame: &[&[u8]]) {
         let Some(member) = self.members.get_mut(&id) else { return };
-        member.stream.send(frame);
+        member.stream.send_slices(frame);
         if member.stream.needs_flush() && !mem::replace(&mut member.is_unflushed, true) {
             self.unflushed.push(id);
         }

@@ -1,8 +1,11 @@
 //! One non-blocking connection, with or without TLS. A frame goes straight to the socket, and is copied only if that is full.
 
-use lanternfall_client::transport::{header_of, take_frame};
+use lanternfall_client::transport::{header_for, take_frame};
 use lanternfall_model::{Error, prefetch, prefetch_spare};
 use mio::{Interest, Registry, Token, event::Event, unix::SourceFd};
+use rustix::buffer::spare_capacity;
+use rustix::net::{RecvFlags, recv};
+use smallvec::SmallVec;
 use socket2::Socket;
 use std::io::{self, BufRead, ErrorKind, IoSlice, Read, Write};
 use std::{os::fd::AsRawFd, sync::Arc};
@@ -11,6 +14,7 @@ use std::{os::fd::AsRawFd, sync::Arc};
 pub const SPARE_BYTES: usize = 256 << 10;
 /// A packet with one request.
 const SMALL_FRAME_BYTES: usize = 192;
+const OWN_ROOM_MIN: usize = 8 << 10;
 
 pub struct Stream {
     socket: Socket,
@@ -140,13 +144,19 @@ impl Stream {
         // These loads end while the kernel works.
         prefetch_spare(&self.input, SMALL_FRAME_BYTES);
         self.tls.as_deref().into_iter().for_each(prefetch);
-        match self.socket.read(scratch) {
+        // A stream that has been busy has room of its own, which spares a copy.
+        let spare = self.input.capacity() - self.input.len();
+        let (room, outcome) = if self.tls.is_none() && spare >= OWN_ROOM_MIN {
+            let outcome = recv(&self.socket, spare_capacity(&mut self.input), RecvFlags::empty());
+            (spare, outcome.map(|(count, _)| count).map_err(io::Error::from))
+        } else {
+            let count = self.socket.read(scratch);
+            (scratch.len(), count.and_then(|count| self.absorb(&scratch[..count]).map(|()| count)))
+        };
+        match outcome {
             Ok(0) => self.fail("closed by the other side"),
-            Ok(count) => match self.absorb(&scratch[..count]) {
-                // A short read has emptied the socket, which saves the read that would say so.
-                Ok(()) => return (count, count == scratch.len() || self.is_hung_up),
-                Err(error) => self.fail(error),
-            },
+            // A short read has emptied the socket, which saves the read that would say so.
+            Ok(count) => return (count, count == room || self.is_hung_up),
             Err(error) if error.kind() == ErrorKind::WouldBlock => {}
             Err(error) => self.fail(error),
         }
@@ -217,8 +227,13 @@ impl Stream {
 
     /// Call `flush` if it then `needs_flush`.
     pub fn send(&mut self, frame: &[u8]) {
-        let header = header_of(frame);
-        let parts = [IoSlice::new(&header), IoSlice::new(frame)];
+        self.send_slices(&[frame]);
+    }
+
+    /// The same for a frame that is these slices, one after another.
+    pub fn send_slices(&mut self, frame: &[&[u8]]) {
+        let header = header_for(frame.iter().map(|slice| slice.len()).sum());
+        let parts = SmallVec::<[_; 8]>::from_iter([&header[..]].iter().chain(frame).map(|slice| IoSlice::new(slice)));
         let outcome = match &mut self.tls {
             Some(tls) => tls.writer().write_vectored(&parts).and_then(|_| self.write_sealed()),
             None => Outlet(&self.socket, &mut self.output).write_vectored(&parts).map(drop),

@@ -13,14 +13,18 @@ pub struct HousedPort {
     switch: Turns,
     node: NodeId,
     mailer: Mailer,
-    batch: Vec<u8>,
 }
 
 impl HousedPort {
     pub fn start(mut switch: Turns, node: NodeId, layout: Option<u64>, mailer: Mailer) -> HousedPort {
         switch.context.layout = layout;
         mailer.send(Mail::MayAttach);
-        HousedPort { switch, node, mailer, batch: Vec::new() }
+        HousedPort { switch, node, mailer }
+    }
+
+    fn hand_over(&mut self, batch: &[&[u8]]) -> Result<(), Error> {
+        let now = clock::now();
+        batch.iter().try_for_each(|commands| self.switch.grid.handle_commands(now, self.node, commands))
     }
 
     fn detach(&mut self, error: Error) {
@@ -65,8 +69,10 @@ impl Port for HousedPort {
 
     fn flush(&mut self, commands: &mut Commands) -> io::Result<()> {
         let mut has_given = false;
-        while self.is_attached() && commands.take_batch(&mut self.batch) {
-            match self.switch.grid.handle_commands(clock::now(), self.node, &self.batch) {
+        while self.is_attached()
+            && let Some(outcome) = commands.send_batch(|batch| self.hand_over(batch))
+        {
+            match outcome {
                 Ok(()) => has_given = true,
                 Err(error) => self.detach(error),
             }

@@ -30,7 +30,6 @@ pub struct SocketPort {
     attacher: mpsc::Sender<()>,
     accepted: mpsc::Receiver<Socket>,
     scratch: Vec<u8>,
-    batch: Vec<u8>,
 }
 
 impl SocketPort {
@@ -49,8 +48,8 @@ impl SocketPort {
             }
         })?;
         let (registry, scratch) = (registry.into(), vec![0; READ_BYTES]);
-        let (stream, is_readable, part_seen_at, batch) = Default::default();
-        Ok(SocketPort { stream, is_readable, part_seen_at, registry, token, attacher, accepted, scratch, batch })
+        let (stream, is_readable, part_seen_at) = Default::default();
+        Ok(SocketPort { stream, is_readable, part_seen_at, registry, token, attacher, accepted, scratch })
     }
 
     /// While a batch waits here, the rest waits in the switch, which has a bound.
@@ -113,8 +112,7 @@ impl Port for SocketPort {
     fn flush(&mut self, commands: &mut Commands) -> io::Result<()> {
         if let Some(stream) = &mut self.stream {
             stream.flush();
-            while !stream.has_output() && commands.take_batch(&mut self.batch) {
-                stream.send(&self.batch);
+            while !stream.has_output() && commands.send_batch(|batch| stream.send_slices(batch)).is_some() {
                 stream.flush();
             }
             if let Some(reason) = stream.failure.take() {
@@ -161,10 +159,9 @@ mod tests {
             (mio::Poll::new().unwrap(), Socket::pair(Domain::UNIX, Type::STREAM, None).unwrap());
         let (registry, token) = (Arc::new(poll.registry().try_clone().unwrap()), Token(0));
         let stream = Some(Stream::new(near, None, &registry, token).unwrap());
-        let ((is_readable, part_seen_at, scratch, batch), commands) = (Default::default(), &mut Commands::default());
+        let ((is_readable, part_seen_at, scratch), commands) = (Default::default(), &mut Commands::default());
         let ((attacher, _), (_, accepted)) = (mpsc::channel(), mpsc::channel());
-        let mut port =
-            SocketPort { stream, is_readable, part_seen_at, registry, token, attacher, accepted, scratch, batch };
+        let mut port = SocketPort { stream, is_readable, part_seen_at, registry, token, attacher, accepted, scratch };
         for _ in 0..100 {
             commands.send(2, Class::Log, &vec![0; 1 << 20]);
             port.flush(commands).unwrap();

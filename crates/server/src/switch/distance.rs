@@ -15,8 +15,8 @@ impl Distance {
         (round_trip > 0).then(|| Distance { one_way: round_trip / 2, held: VecDeque::new() })
     }
 
-    pub fn hold(&mut self, link: LinkId, packet: &[u8]) {
-        self.held.push_back((clock::now() + self.one_way, link, packet.into()));
+    pub fn hold(&mut self, link: LinkId, packet: &[&[u8]]) {
+        self.held.push_back((clock::now() + self.one_way, link, packet.concat()));
     }
 
     pub fn release(&mut self, now: Micros, mut send: impl FnMut(LinkId, &[u8])) {

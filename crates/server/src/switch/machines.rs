@@ -70,7 +70,7 @@ impl Machines {
         grid.link_opened(now, self.pool.insert(stream, machine), machine, Opening::Accepted);
     }
 
-    pub fn send(&mut self, link: LinkId, packet: &[u8]) {
+    pub fn send(&mut self, link: LinkId, packet: &[&[u8]]) {
         match &mut self.distance {
             Some(distance) => distance.hold(link, packet),
             None => self.pool.send(link, packet),
@@ -111,7 +111,7 @@ impl Machines {
     /// Sends the packets that are due, starts the dials that the grid has asked for, and ends those that are overdue.
     pub fn tend(&mut self, now: Micros, grid: &mut Switch, context: &mut Context) {
         if let Some(distance) = &mut self.distance {
-            distance.release(now, |link, packet| self.pool.send(link, packet));
+            distance.release(now, |link, packet| self.pool.send(link, &[packet]));
         }
         for machine in mem::take(&mut self.to_dial) {
             let peer = self.peers.entry(machine).or_default();

@@ -87,9 +87,9 @@ impl Nodes {
         }
     }
 
-    pub fn send(&mut self, node: NodeId, batch: &[u8]) {
+    pub fn send(&mut self, node: NodeId, batch: &[&[u8]]) {
         match &mut self.host {
-            Some(host) if host.node == node => host.batch.extend_from_slice(batch),
+            Some(host) if host.node == node => batch.iter().for_each(|slice| host.batch.extend_from_slice(slice)),
             _ => self.pool.send(self.streams[&node], batch),
         }
     }

@@ -101,8 +101,8 @@ impl Wires for LinkWires<'_> {
         link.0[link.side_of(self.station)].unread_bytes < self.socket_bytes
     }
 
-    fn send(&mut self, link: LinkId, packet: &[u8]) {
-        self.orders.push(Order::Send(link, packet.to_vec()));
+    fn send(&mut self, link: LinkId, packet: &[&[u8]]) {
+        self.orders.push(Order::Send(link, packet.concat()));
     }
 }
 

@@ -77,7 +77,7 @@ impl Wires for SwitchWires<'_> {
         self.links.has_room(link)
     }
 
-    fn send(&mut self, link: LinkId, packet: &[u8]) {
+    fn send(&mut self, link: LinkId, packet: &[&[u8]]) {
         self.links.send(link, packet);
     }
 }
@@ -87,9 +87,9 @@ impl NodeWires for SwitchWires<'_> {
         self.hosts[&node].unread_bytes() < self.socket_bytes
     }
 
-    fn deliver(&mut self, node: NodeId, batch: &[u8]) {
+    fn deliver(&mut self, node: NodeId, batch: &[&[u8]]) {
         if self.attached.get(&node) == Some(&self.hosts[&node].life) {
-            self.batches.push((node, batch.to_vec()));
+            self.batches.push((node, batch.concat()));
         }
     }
 }
