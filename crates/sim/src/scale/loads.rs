@@ -9,8 +9,10 @@ use super::{Load, Settings};
 use crate::cluster::{Cluster, RequestId, create_op, event_op};
 use fastrand::Rng;
 use lanternfall_client::{Call, session};
-use lanternfall_model::protocol::{Create, Op, Outcome, Reply, Write};
-use lanternfall_model::{Items, MS, Micros, Name, Offer, Packed, SECOND, format_name, limits, script_object_id};
+use lanternfall_model::protocol::{Create, Extra, Op, Outcome, Reply, Write};
+use lanternfall_model::{
+    Items, MS, Micros, Name, Offer, Packed, Principal, Role, SECOND, format_name, limits, script_object_id,
+};
 use serde_json::{Value as Json, json};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -80,9 +82,17 @@ fn build_plots(cluster: &mut Cluster, plots: u64) {
     for numbers in Vec::from_iter(0..plots).chunks(DEPLOYS_AT_ONCE) {
         let deploy = |number: &u64| {
             let source = include_str!("plot.luau").replace("BADGE = 0", &format!("BADGE = {number}"));
-            (script_object_id(&creator(*number), &format!("plot-{number}")), Op::Deploy { source })
+            let acting_for = Some(Principal::new(Role::Creator, creator(*number)));
+            let call = Call::new(script_object_id(&creator(*number), &format!("plot-{number}")), Op::Deploy { source });
+            cluster.submit(
+                0,
+                Call { extra: Some(Box::new(Extra { acting_for, ..Extra::default() })), ..call }
+                    .timeout_ms(limits::TIMEOUT_MS),
+            )
         };
-        create_all(cluster, numbers.iter().map(deploy));
+        for deploy in Vec::from_iter(numbers.iter().map(deploy)) {
+            cluster.wait(deploy).expect("the script is sound");
+        }
         let create = |number: &u64| {
             let state = Packed::from_json(&json!({ "neighbour": plot(number / 2), "visits": 0 }));
             let (script, creator) = (Some(format_name!("plot-{number}")), Some(creator(*number)));

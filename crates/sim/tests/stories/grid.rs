@@ -71,6 +71,16 @@ fn an_idle_nodes_traffic_does_not_grow_with_the_cluster() {
     assert!(large.per_node.frames_received.mean <= small.per_node.frames_received.mean * 11 / 10);
 }
 
+#[test]
+fn a_city_with_a_game_server_for_each_node_is_answered_rightly() {
+    let (nodes, machines, cell_size, load) = (32, 16, 4, Load::City(20));
+    let settings =
+        scale::Settings { has_changes: false, nodes, machines, cell_size, rtt_ms: 0, seconds: 1, seed: 1, load };
+    let figures = scale::measure(settings);
+    assert_eq!((figures.answered_per_s, figures.errors, figures.wrong), (32 * 20, 0, 0));
+    assert!(figures.replicas_per_node >= 10, "{figures:?}");
+}
+
 /// Writes 4 KB to each object every 4 ms. Returns the longest wait. No request may fail.
 fn write_for(cluster: &mut Cluster, ids: &[Name], span: Micros) -> Micros {
     let mut requests = Vec::new();
