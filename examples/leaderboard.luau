@@ -24,4 +24,14 @@ function leaderboard.top(): { StoreEntry }
     return best:top(10)
 end
 
+-- The avatar's rank, and up to five players on each side. It returns nothing for an avatar with no score.
+function leaderboard.rank(_self: Self, event: AvatarEvent): { rank: number, around: { StoreEntry } }?
+    local score = best:get(event.avatar)
+    if not score then
+        return nil
+    end
+    local ahead = best:ahead(score, event.avatar)
+    return { rank = ahead + 1, around = best:top(11, math.max(0, ahead - 5)) }
+end
+
 return leaderboard

@@ -431,23 +431,28 @@ paths:
   /v1/objects/{id}/stores/{store}:
     get:
       operationId: listStore
-      summary: A page of a store in order of key, or its highest numbers. A store that was never used is empty.
+      summary: A page of a store in order of key, its highest numbers, or a score's rank. A store that was never used is empty.
       parameters:
         - $ref: "#/components/parameters/id"
         - $ref: "#/components/parameters/store"
         - { name: after, in: query, description: The last page's `next`., schema: { type: string } }
         - $ref: "#/components/parameters/limit"
         - { name: top, in: query, description: In place of `after` and `limit`., schema: { type: integer, minimum: 1, maximum: 1000 } }
+        - { name: skip, in: query, description: How many of the highest numbers `top` leaves out., schema: { type: integer, minimum: 0 } }
+        - { name: ahead, in: query, description: "Counts the numbers above this one, in place of a list.", schema: { type: number } }
+        - { name: key, in: query, description: Has `ahead` also count the equal numbers before this key., schema: { type: string } }
         - $ref: "#/components/parameters/timeout"
       responses:
         "200":
-          description: The entries, the store's number of keys, and the object's version.
+          description: The entries or `ahead`, the store's number of keys, and the object's version.
           content:
             application/json:
               schema:
                 type: object
-                required: [entries, next, count, version]
+                required: [count, version]
+                oneOf: [{ required: [entries, next] }, { required: [ahead] }]
                 properties:
+                  ahead: { type: integer }
                   entries:
                     type: array
                     items: { type: object, required: [key, value], properties: { key: { type: string }, value: {} } }

@@ -42,4 +42,10 @@ function board.top(self: Self): { StoreEntry }
     return scores:top(10)
 end
 
+function board.rank(self: Self, event: Event): { ahead: number, around: { StoreEntry } }
+    require_full(self)
+    local ahead = scores:ahead(scores:get(event.args.player), event.args.player)
+    return { ahead = ahead, around = scores:top(11, math.max(0, ahead - 5)) }
+end
+
 return board

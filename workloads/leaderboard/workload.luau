@@ -21,7 +21,7 @@ end
 return {
     objects = 1,
     warm_up_s = 12,
-    variants = { "field", "top" },
+    variants = { "field", "top", "rank" },
     object = function(): common.Object
         return { id = BOARD, script = "board", state = { players = PLAYERS, total = 0 } }
     end,
@@ -40,6 +40,10 @@ return {
             check = common.checking(function(request: common.Request, reply: common.Reply): boolean
                 if variant == "top" then
                     return is_top_ten(reply.result)
+                elseif variant == "rank" then
+                    local ahead = PLAYERS - request.number
+                    local own = reply.result.around[math.min(ahead, 5) + 1]
+                    return reply.result.ahead == ahead and own.key == request.args.player
                 end
                 return reply.result >= request.args.points + (if variant then 0 else request.number)
             end),

@@ -2,8 +2,8 @@
 
 use crate::{Order, Parsed, Parts, page_size};
 use lanternfall_model::protocol::{Op, Reply};
-use lanternfall_model::stores::{Found, StoreQuery};
-use lanternfall_model::{Code, Name, Packed, limits::STORE_PAGE};
+use lanternfall_model::stores::{Found, StoreQuery, check_key};
+use lanternfall_model::{Code, Name, Packed, Value, limits::STORE_PAGE};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 
@@ -13,6 +13,9 @@ struct Listing {
     after: Option<Name>,
     limit: Option<u32>,
     top: Option<u32>,
+    skip: Option<usize>,
+    ahead: Option<f64>,
+    key: Option<Name>,
     /// Any request may have it, and `timeout_ms_of` reads it.
     #[serde(rename = "timeout_ms")]
     _timeout_ms: Option<u64>,
@@ -28,6 +31,13 @@ struct Entry {
 struct Entries {
     entries: Vec<Entry>,
     next: Option<Name>,
+    count: u64,
+    version: u64,
+}
+
+#[derive(Serialize)]
+struct Rank {
+    ahead: u64,
     count: u64,
     version: u64,
 }
@@ -58,13 +68,37 @@ pub fn names(parts: Parts) -> Parsed {
     })
 }
 
+fn rank(parts: Parts, score: f64, key: Option<Name>) -> Parsed {
+    key.as_deref().map_or(Ok(()), check_key)?;
+    let query = StoreQuery::Ahead { score, key: key.unwrap_or_default() };
+    let op = Op::Store(Box::new((parts.names[1].clone(), query)));
+    read(parts, op, |found, count, version| {
+        let Found::Value(ahead) = found else { return None };
+        let Value::Number(ahead) = ahead.value() else { return None };
+        Some(Rank { ahead: ahead as u64, count, version })
+    })
+}
+
 pub fn list(parts: Parts) -> Parsed {
-    let Listing { after, limit, top, .. } = parts.query()?;
-    if top.is_some() && (after.is_some() || limit.is_some()) {
-        return Err(Code::Invalid.because("top cannot go with after or limit"));
+    let Listing { after, limit, top, skip, ahead, key, .. } = parts.query()?;
+    let is_page = after.is_some() || limit.is_some();
+    for (is_broken, rule) in [
+        (top.is_some() && is_page, "top cannot go with after or limit"),
+        (ahead.is_some() && (is_page || top.is_some()), "ahead cannot go with top, after or limit"),
+        (skip.is_some() && top.is_none(), "skip needs top"),
+        (key.is_some() && ahead.is_none(), "key needs ahead"),
+    ] {
+        if is_broken {
+            return Err(Code::Invalid.because(rule));
+        }
+    }
+    if let Some(score) = ahead {
+        return rank(parts, score, key);
     }
     let limit = page_size(top.or(limit), STORE_PAGE as u32)? as usize;
-    let query = top.map_or(StoreQuery::Page { after: after.unwrap_or_default(), limit }, |_| StoreQuery::Top(limit));
+    let query = top.map_or(StoreQuery::Page { after: after.unwrap_or_default(), limit }, |_| {
+        StoreQuery::top(skip.unwrap_or(0), limit)
+    });
     read(parts, Op::Store(Box::new((parts.names[1].clone(), query))), move |found, count, version| {
         let Found::Entries(entries) = found else { return None };
         let next = entries.last().filter(|_| top.is_none() && entries.len() == limit).map(|(key, _)| key.clone());

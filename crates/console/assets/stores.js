@@ -15,7 +15,9 @@ export function storesCard(signal, id) {
   const [names, rows] = [h("select", { "aria-label": "Store" }), h("div")];
   const order = h("select", { "aria-label": "Order" }, h("option", {}, "by key"), h("option", {}, "highest first"));
   const after = input("After key", "after this key");
-  const controls = form(() => show().then(() => null), names, order, after, h("button", { class: "quiet" }, "Show"));
+  const skip = input("Skip", "skip this many");
+  const button = h("button", { class: "quiet" }, "Show");
+  const controls = form(() => show().then(() => null), names, order, after, skip, button);
   const size = h("span", { class: "note" });
   const whole = card("Stores", size, controls, rows);
   whole.style.display = "none";
@@ -24,9 +26,11 @@ export function storesCard(signal, id) {
   async function show() {
     const [mine, isTop] = [++latest, order.selectedIndex === 1];
     after.disabled = isTop;
+    skip.disabled = !isTop;
     const path = url`/v1/objects/${id}/stores/${names.value}`;
+    const top = url`?top=${String(ROWS)}&skip=${skip.value.trim() || "0"}`;
     /** @type {{ entries: Entry[], count: number }} */
-    const page = await get(path + (isTop ? `?top=${ROWS}` : url`?limit=${String(ROWS)}&after=${after.value}`));
+    const page = await get(path + (isTop ? top : url`?limit=${String(ROWS)}&after=${after.value}`));
     if (mine !== latest) return;
     const cells = page.entries.map(({ key, value }) => [key, JSON.stringify(value)]);
     fill(size, `${count(page.count)} ${page.count === 1 ? "key" : "keys"}`);

@@ -17,4 +17,7 @@ inBrowser("an object's stores appear, by key and by score", async (page, go) => 
   await page.getByLabel("Order").selectOption("highest first");
   await press(page, "Show");
   await see(page, "tbody tr:first-child", "bo");
+  await page.getByLabel("Skip").fill("2");
+  await press(page, "Show");
+  await see(page, "tbody tr:first-child", "<b>ada");
 });

@@ -229,7 +229,7 @@ impl Caller {
             return (Err(error), None);
         }
         // The session's own map may be older than the upgrade's finish.
-        if matches!(op, Op::Mend(_))
+        if op.novelty().is_some()
             && let Err(error) = Box::pin(self.gateway.map()).await.and_then(|map| op.check_format(map.format))
         {
             return (Err(error), None);

@@ -4,8 +4,9 @@
 //! copies nothing on the core, and a later change copies only its own path.
 
 use crate::limits::{KEY_BYTES, LIST_PAGE, STORE_PAGE_BYTES};
+use crate::scores::{Keys, Scores};
 use crate::{Code, Error, Name, Packed, Value, is_private};
-use imbl::{OrdMap, OrdSet};
+use imbl::OrdMap;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use std::ops::Bound::{Excluded, Included, Unbounded};
 
@@ -30,6 +31,16 @@ pub enum StoreQuery {
     },
     /// The highest numbers, and equal ones in order of key.
     Top(usize),
+    /// The same from further down the list.
+    Places {
+        skip: usize,
+        limit: usize,
+    },
+    /// How many numbers the top lists before this one at this key. An empty key comes before all equal numbers.
+    Ahead {
+        score: f64,
+        key: Name,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -39,24 +50,23 @@ pub enum Found {
     Entries(Vec<Entry>),
 }
 
-/// Whether a key is private, the rank of its value, and the key.
-type Ranked = (bool, u64, Name);
-
 #[derive(Clone, Default)]
 pub struct Store {
     values: OrdMap<Name, Packed>,
-    /// Private keys come after all public ones, so that a public top never has to pass them.
-    ranks: OrdSet<Ranked>,
+    scores: Scores,
     private_keys: usize,
     entry_bytes: usize,
 }
 
 /// Rises as the number falls. Other values have none.
 pub fn rank_of(value: &Packed) -> Option<u64> {
-    let Value::Number(number) = value.value() else { return None };
+    if let Value::Number(number) = value.value() { Some(rank_of_number(number)) } else { None }
+}
+
+pub fn rank_of_number(number: f64) -> u64 {
     // Adding zero makes -0 into 0.
     let bits = (number + 0.0).to_bits();
-    Some(if number < 0.0 { bits } else { !bits ^ 1 << 63 })
+    if number < 0.0 { bits } else { !bits ^ 1 << 63 }
 }
 
 /// What a key with this value counts for in its creator's quota.
@@ -73,13 +83,27 @@ pub fn check_key(key: &str) -> Result<(), Error> {
 }
 
 impl StoreQuery {
+    /// Takes the form that version 0.3.0 reads, if it can.
+    pub fn top(skip: usize, limit: usize) -> StoreQuery {
+        if skip == 0 { StoreQuery::Top(limit) } else { StoreQuery::Places { skip, limit } }
+    }
+
+    /// The most entries that its answer lists.
+    pub fn limit(&self) -> usize {
+        match self {
+            StoreQuery::Page { limit, .. } | StoreQuery::Top(limit) | StoreQuery::Places { limit, .. } => *limit,
+            StoreQuery::Get(_) | StoreQuery::Count | StoreQuery::Ahead { .. } => 0,
+        }
+    }
+
     pub fn check(&self) -> Result<(), Error> {
         match self {
             StoreQuery::Get(key) => check_key(key),
-            StoreQuery::Page { limit, .. } | StoreQuery::Top(limit) if *limit > LIST_PAGE => {
+            _ if self.limit() > LIST_PAGE => {
                 Err(Code::Limit.because(format!("at most {LIST_PAGE} entries can be listed at once")))
             }
-            StoreQuery::Page { after, .. } if !after.is_empty() => check_key(after),
+            StoreQuery::Ahead { score, .. } if score.is_nan() => Err(Code::Invalid.because("a score must be a number")),
+            StoreQuery::Page { after: key, .. } | StoreQuery::Ahead { key, .. } if !key.is_empty() => check_key(key),
             _ => Ok(()),
         }
     }
@@ -132,10 +156,10 @@ impl Store {
             self.private_keys = self.private_keys + self.len() - keys_before;
         }
         if let Some(old_rank) = rank_of(&old) {
-            self.ranks.remove(&(is_private, old_rank, key.clone()));
+            self.scores.remove(&(old_rank, key.clone()));
         }
         if let Some(rank) = rank {
-            self.ranks.insert((is_private, rank, key));
+            self.scores.insert((rank, key));
         }
     }
 
@@ -153,17 +177,19 @@ impl Store {
             StoreQuery::Get(key) => Found::Value(self.get(key)),
             StoreQuery::Count => Found::Value(Packed::number(self.len() as f64)),
             StoreQuery::Page { after, limit } => Found::Entries(self.entries_after(after).take(*limit).collect()),
-            StoreQuery::Top(limit) => {
-                let mut top: Vec<_> = self.top(false).take(*limit).chain(self.top(true).take(*limit)).collect();
-                top.sort_by_key(|(_, rank, key)| (rank, key));
-                Found::Entries(top.iter().take(*limit).map(|(.., key)| (key.clone(), self.get(key))).collect())
-            }
+            StoreQuery::Top(limit) => self.places(0, *limit, Keys::All),
+            StoreQuery::Places { skip, limit } => self.places(*skip, *limit, Keys::All),
+            StoreQuery::Ahead { score, key } => self.ahead(*score, key, Keys::All),
         }
     }
 
-    fn top(&self, of_private: bool) -> impl Iterator<Item = &Ranked> {
-        let from = self.ranks.range((of_private, 0, Name::default())..);
-        from.take_while(move |(is_private, ..)| *is_private == of_private)
+    fn places(&self, skip: usize, limit: usize, keys: Keys) -> Found {
+        let listed = self.scores.list(skip, limit, keys);
+        Found::Entries(listed.into_iter().map(|(_, key)| (key.clone(), self.get(key))).collect())
+    }
+
+    fn ahead(&self, score: f64, key: &Name, keys: Keys) -> Found {
+        Found::Value(Packed::number(self.scores.ahead(&(rank_of_number(score), key.clone()), keys) as f64))
     }
 
     pub fn public_len(&self) -> usize {
@@ -186,9 +212,9 @@ impl Store {
                 let entries = before.chain(past.map(|(key, value)| (key.clone(), value.clone())));
                 Found::Entries(entries.take(*limit).map(public).collect())
             }
-            StoreQuery::Top(limit) => {
-                Found::Entries(self.top(false).take(*limit).map(|(.., key)| (key.clone(), self.get(key))).collect())
-            }
+            StoreQuery::Top(limit) => self.places(0, *limit, Keys::Public),
+            StoreQuery::Places { skip, limit } => self.places(*skip, *limit, Keys::Public),
+            StoreQuery::Ahead { score, key } => self.ahead(*score, key, Keys::Public),
         }
     }
 }
@@ -203,14 +229,15 @@ impl<'de> Deserialize<'de> for Store {
     /// Trees fill several times faster in order, and a shard may be waiting for its owner.
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Store, D::Error> {
         let entries = Vec::<Entry>::deserialize(deserializer)?;
-        let ranked = |(key, value): &Entry| Some((is_private(key.as_bytes()), rank_of(value)?, key.clone()));
-        let mut ranks: Vec<_> = entries.iter().filter_map(ranked).collect();
-        ranks.sort_by_key(|(is_private, rank, _)| (*is_private, *rank));
+        let ranked = |(key, value): &Entry| Some((rank_of(value)?, key.clone()));
+        let mut scores: Vec<_> = entries.iter().filter_map(ranked).collect();
+        // The entries come in order of key, and this sort keeps that order among equal numbers.
+        scores.sort_by_key(|(rank, _)| *rank);
         let private_keys = entries.iter().filter(|(key, _)| is_private(key.as_bytes())).count();
         let entry_bytes = entries.iter().map(|(key, value)| entry_bytes(key, value)).sum();
         Ok(Store {
             values: entries.into_iter().collect(),
-            ranks: ranks.into_iter().collect(),
+            scores: Scores::from_sorted(scores),
             private_keys,
             entry_bytes,
         })
@@ -228,6 +255,20 @@ mod tests {
         let number = |value: &Packed| value.to_json().as_f64();
         let mut top: Vec<_> = all.iter().filter(|(_, value)| number(value).is_some()).cloned().collect();
         top.sort_by(|one, other| number(&other.1).partial_cmp(&number(&one.1)).unwrap());
+        let mut ranks = Vec::new();
+        for (place, (key, value)) in top.iter().enumerate().step_by(7) {
+            let score = number(value).unwrap();
+            let higher = top.iter().filter(|(_, other)| number(other).unwrap() > score).count();
+            let count = |count: usize| Found::Value(Packed::number(count as f64));
+            for (query, found) in [
+                (StoreQuery::Ahead { score, key: key.clone() }, count(place)),
+                (StoreQuery::Ahead { score, key: Name::default() }, count(higher)),
+                (StoreQuery::top(place, 9), Found::Entries(top[place..].iter().take(9).cloned().collect())),
+            ] {
+                assert_eq!(store.answer(&query), found, "{query:?}");
+                ranks.push(query);
+            }
+        }
         assert_eq!(store.answer(&StoreQuery::Top(usize::MAX)), Found::Entries(top));
         let rest = StoreQuery::Page { after: all[0].0.clone(), limit: usize::MAX };
         assert_eq!(store.answer(&rest), Found::Entries(all[1..].to_vec()));
@@ -237,7 +278,7 @@ mod tests {
             .for_each(|(key, value)| public.set(key.clone(), value.clone()));
         let pages = ["", "K5", "_", "_5", "`", "k5"].map(|after| StoreQuery::Page { after: after.into(), limit: 400 });
         let keys = all.iter().map(|(key, _)| StoreQuery::Get(key.clone()));
-        for query in [StoreQuery::Count, StoreQuery::Top(50)].into_iter().chain(pages).chain(keys) {
+        for query in [StoreQuery::Count, StoreQuery::Top(50)].into_iter().chain(pages).chain(keys).chain(ranks) {
             assert_eq!(store.answer_publicly(&query), public.answer(&query), "{query:?}");
         }
         assert_eq!(store.bytes(), EMPTY_STORE_BYTES + Found::Entries(all).bytes());

@@ -147,3 +147,8 @@ pub fn backs_up_no_early_spawns(format: Format) -> bool {
 pub fn lacks_archive(format: Format) -> bool {
     format <= PREVIOUS
 }
+
+/// Version 0.3.0 could not replay a handler that has called `store:ahead`, or given `store:top` a `skip`.
+pub fn lacks_ranks(format: Format) -> bool {
+    format <= PREVIOUS
+}

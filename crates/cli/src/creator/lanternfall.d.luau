@@ -69,7 +69,9 @@ export type Store = {
     set: (self: Store, key: string, value: any) -> (),
     count: (self: Store) -> number,
     page: (self: Store, opts: { after: string?, limit: number? }?) -> { StoreEntry },
-    top: (self: Store, n: number) -> { StoreEntry },
+    top: (self: Store, n: number, skip: number?) -> { StoreEntry },
+    --- Counts the higher numbers, and with `key` also the equal ones that `top` lists before it.
+    ahead: (self: Store, score: number, key: string?) -> number,
 }
 
 declare world: {

@@ -71,6 +71,7 @@ fn every_documented_operation_answers_as_documented() {
         ("get", "/v1/objects/{id}/transfers", "/v1/objects/ann/transfers", ""),
         ("get", "/v1/objects/{id}/stores", "/v1/objects/ann/stores", ""),
         ("get", "/v1/objects/{id}/stores/{store}", "/v1/objects/ann/stores/best?top=3", ""),
+        ("get", "/v1/objects/{id}/stores/{store}", "/v1/objects/ann/stores/best?ahead=3&key=bo", ""),
         ("get", "/v1/objects/{id}/stores/{store}/{key}", "/v1/objects/ann/stores/best/bo", ""),
         ("get", "/v1/objects/{id}/watch", "/v1/objects/ann/watch", ""),
         ("get", "/v1/watch", "/v1/watch?ids=ann,r:b", ""),

@@ -32,6 +32,14 @@ fn a_leaderboard_is_read_over_http_after_a_crash_and_after_a_restore() {
         assert_eq!(read("/%C3%A9%2F%3F").ok()["value"], "no number");
         assert_eq!(read("/nobody").ok()["value"], Value::Null);
         assert_eq!(read("?top=2&after=a").failure(), (400, "invalid"));
+        assert_eq!(read("?top=1&skip=9000").ok()["entries"], json!([{ "key": "p0999", "value": 999 }]));
+        assert_eq!(read("?top=1&skip=10000").ok()["entries"], json!([]));
+        for (query, ahead) in [("999", 9_000), ("999&key=p0999", 9_000), ("999&key=q", 9_001), ("-0.5", 10_000)] {
+            assert_eq!(read(&format!("?ahead={query}")).ok()["ahead"], ahead, "{query}");
+        }
+        for query in "skip=1 top=1&skip=-1 key=a ahead=x ahead=NaN ahead= ahead=1&top=1 ahead=1&key=".split(' ') {
+            assert_eq!(read(&format!("?{query}")).failure(), (400, "invalid"), "{query}");
+        }
         assert_eq!(read("?prefix=p").failure(), (400, "invalid"));
         assert_eq!(read("?top=1001").failure().1, "limit");
         assert_eq!(visitor.send("GET /v1/objects/nothing/stores/best", "").failure(), (404, "not_found"));
@@ -71,6 +79,8 @@ fn a_public_store_shows_other_creators_no_private_key_or_field() {
         assert_eq!((&read("/open/_best")["value"], &read("/open/b")["value"]), (best, b));
         assert_eq!((&read("/open")["entries"], &read("/open")["count"]), (&json!(all), &json!(all.len())));
         assert_eq!(read("/open?top=1")["entries"], json!([all[0]]));
+        assert_eq!(read("/open?top=1&skip=1")["entries"], json!(all[1..all.len() - 1]));
+        assert_eq!(read("/open?ahead=0")["ahead"], all.len() - 1);
         assert_eq!(read("")["stores"], json!([{ "name": "open", "count": all.len() }]));
     }
 }

@@ -413,16 +413,28 @@ impl<'t> Walk<'t> {
                     self.reads[read].formula = count.clone();
                     results.push(Value { sources: [read].into(), ..Value::worked_out(count) });
                 }
+                "ahead" => {
+                    let (any_key, any_value) = self.any_stored_entry(store);
+                    let parts = [&any_key, &any_value, arguments.get(1), arguments.get(2)];
+                    let sources = parts.iter().flat_map(|part| part.sources.iter().copied()).collect();
+                    results.push(Value { sources, ..Value::data(self.unknown()) });
+                }
                 _ => results.push(self.page(store)),
             }
         }
         Values::of([Value::any_of(results).unwrap_or_default()])
     }
 
-    /// A list of `{ key, value }`.
-    fn page(&mut self, store: &Place<'t>) -> Value<'t> {
+    /// A key of the store that the check cannot name, and its value.
+    fn any_stored_entry(&mut self, store: &Place<'t>) -> (Value<'t>, Value<'t>) {
         let key = Value { sources: [self.read(store.clone(), 1, None)].into(), ..Value::data(self.unknown()) };
         let value = self.fetch(&Value::default(), store, &key);
+        (key, value)
+    }
+
+    /// A list of `{ key, value }`.
+    fn page(&mut self, store: &Place<'t>) -> Value<'t> {
+        let (key, value) = self.any_stored_entry(store);
         let ((entry_id, entry), (list_id, list)) = (self.new_table(), self.new_table());
         self.store(entry_id, &Value::data(Key::text("key")), key);
         self.store(entry_id, &Value::data(Key::text("value")), value);

@@ -63,7 +63,7 @@ const KNOWN: [(Builtin, &str, &str); 29] = [
     (Builtin::Open, "world", "store"),
     (Builtin::Get, STORE, "get"),
     (Builtin::Set, STORE, "set"),
-    (Builtin::List, STORE, "count page top"),
+    (Builtin::List, STORE, "count page top ahead"),
 ];
 /// Stands for the methods of stores.
 const STORE: &str = ":";

@@ -103,11 +103,35 @@ fn a_handler_from_before_live_tables_ends_as_it_began() {
 }
 
 #[test]
+fn a_rank_that_version_0_3_0_refused_is_refused_again_in_a_replay() {
+    for (call, refused, words) in [
+        ("s:ahead(1)", "s:aheed(1)", "store:ahead does not exist (a key is read with store:get)"),
+        ("s:top(1, 2)", "s:top(1, nil, 2)", "store:page({ after, limit }) and store:top(n)"),
+    ] {
+        let body = |call: &str| {
+            format!("local _, error = pcall(function() {call} end); s:count(); world.sleep(1); return tostring(error)")
+        };
+        // The second call fails here as the first did in that version, and leaves the same notes.
+        let (mut old, mut new) = (rig(&body(refused)), rig(&body(call)));
+        let mut handler = old.start().waits();
+        old.engine.take_notes(&mut handler, &mut old.notes);
+        new.host.waiting = old.host.waiting;
+        let handler = new.replay(&new.script.clone(), &old.notes).unwrap();
+        let error = new.resume(handler, 0).outcome().unwrap();
+        assert!(error.as_str().unwrap().contains(words), "{error}");
+    }
+}
+
+#[test]
 fn misuse_is_an_error_that_names_the_right_call() {
     under_both_rules(|_| {
         for (body, advice) in [
-            ("s:top(1, { after = 'ada' })", "store:top(n)"),
-            ("s:top(1, true)", "store:top(n)"),
+            ("s:top(1, { after = 'ada' })", "skip must be a whole number"),
+            ("s:top(1, true)", "skip must be a whole number"),
+            ("s:top(1, nil, 2)", "store:top(n)"),
+            ("s:top(1, 2, 3)", "store:top(n, skip)"),
+            ("s:ahead(1, 'ada', 3)", "store:ahead(score, key)"),
+            ("s:ahead(0 / 0)", "score must be a number"),
             ("s:get('bo', 0)", "store:get(key)"),
             ("s:set('bo', 1, { ttl = 5 })", "store:set(key, value)"),
             ("s:count('a')", "store:count()"),

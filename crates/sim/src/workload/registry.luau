@@ -2,7 +2,7 @@
 local registry = {}
 local scores, book = world.store("scores"), world.store("book")
 
-type Signing = { tag: string, name: string, other: string, how: string, ms: number }
+type Signing = { tag: string, name: string, other: string, how: string, ms: number, ranks: boolean }
 
 local function listed(name: string): number
     for _, entry in scores:page() do
@@ -34,6 +34,15 @@ function registry.sign(self: Self, event: Event): number
     local place = 0
     for _, entry in scores:top(100) do
         place += entry.value
+    end
+    if signing.ranks then
+        -- A wrong rank spoils the place, which the checker adds up.
+        local ahead = scores:ahead(score, signing.name)
+        local own = scores:top(1, ahead)[1]
+        local listed_there = scores:top(100)[ahead + 1]
+        if not (own and listed_there and own.key == signing.name and listed_there.key == signing.name) then
+            place = -1
+        end
     end
     book:set(signing.tag, { name = signing.name, score = score, place = place })
     if how == "draft" or how == "fail" then

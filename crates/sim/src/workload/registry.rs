@@ -57,8 +57,10 @@ impl Registries {
             for number in 0..6 {
                 let (tag, name, how) =
                     (format!("{burst}.{number}"), rng.char('a'..='c'), WAYS[rng.usize(..WAYS.len())]);
-                let args =
+                let mut args =
                     json!({ "tag": tag, "name": name, "other": self.ids[1 - side], "how": how, "ms": rng.u64(1..200) });
+                // Ranks are refused until an upgrade is finished.
+                args["ranks"] = json!(!scenario.has_upgrade && number % 2 == 0);
                 let (op, what) = match rng.u8(..5) {
                     0 => (whole("book"), Asked::Book),
                     _ => (event_op("sign", args, None, None), Asked::Signing { tag }),

@@ -23,7 +23,9 @@ local function take(steps: { { any } }): { any }
         elseif kind == "page" then
             table.insert(found, keys(store:page(first)))
         elseif kind == "top" then
-            table.insert(found, keys(store:top(first)))
+            table.insert(found, keys(store:top(first, second)))
+        elseif kind == "ahead" then
+            table.insert(found, store:ahead(first, second))
         elseif kind == "sleep" then
             world.sleep(first, { hold = false })
         elseif kind == "read" then
@@ -81,6 +83,14 @@ function vault.claim(_self: Self, event: AvatarEvent): boolean
     world.trade({ with = event.avatar, take = { coins = 10 }, give = { apple = 1 } })
     store:set(event.avatar, true)
     return true
+end
+
+function vault.reward(_self: Self, event: AvatarEvent): { number }
+    local rank = store:ahead(store:get("a"), "a") + 1
+    local below = #store:top(5, 1)
+    world.trade({ with = event.avatar, give = { apple = rank } })
+    world.call(event.args, "run", { { "sleep", 2000 } })
+    return { rank, below }
 end
 
 return vault

@@ -7,8 +7,10 @@ use lanternfall_model::protocol::{Admin, Op, Reply};
 use lanternfall_model::stores::StoreQuery;
 use lanternfall_model::{Code, Items, MAP_OBJECT, MS, Name, Offer, SECOND};
 use lanternfall_sim::Cluster;
-use lanternfall_sim::cluster::{Crash, event_op, node_info};
+use lanternfall_sim::cluster::{Crash, Setup, event_op, node_info};
+use lanternfall_sim::rolling::OLDER;
 use serde_json::{Value as Json, json};
+use std::collections::BTreeMap;
 
 fn make(cluster: &mut Cluster, id: &str) {
     let create = Op::Create(Box::new(made_by("alice", "vault", json!({}))));
@@ -52,6 +54,70 @@ fn a_turn_sees_its_own_changes_and_an_error_undoes_them() {
 }
 
 #[test]
+fn ranks_agree_with_a_sorted_list_among_a_turns_own_changes() {
+    let ((mut cluster, id), mut rng) = (vault(), fastrand::Rng::with_seed(1));
+    let mut scores = BTreeMap::from([("a".to_owned(), 1), ("b".to_owned(), 2)]);
+    for _ in 0..300 {
+        let (mut steps, mut expected) = (Vec::new(), Vec::new());
+        for _ in 0..rng.usize(1..30) {
+            let (key, score) = (format!("{}{}", ["_", "k"][rng.usize(..2)], rng.u8(..40)), rng.i32(-6..6));
+            let mut sorted: Vec<_> = scores.iter().map(|(key, score)| (-score, key.clone())).collect();
+            sorted.sort();
+            match rng.u8(..10) {
+                0 | 1 => {
+                    steps.push(json!(["set", key, rng.bool().then_some("no number")]));
+                    scores.remove(&key);
+                }
+                2..6 => {
+                    steps.push(json!(["set", key, score]));
+                    scores.insert(key, score);
+                }
+                6 => {
+                    let key = rng.bool().then_some(key);
+                    steps.push(json!(["ahead", score, key]));
+                    expected.push(json!(sorted.partition_point(|it| *it < (-score, key.clone().unwrap_or_default()))));
+                }
+                _ => {
+                    let (most, skip) = (rng.usize(1..6), rng.usize(..sorted.len() + 9));
+                    steps.push(json!(["top", most, skip]));
+                    expected.push(json!(String::from_iter(sorted.into_iter().skip(skip).take(most).map(|it| it.1))));
+                }
+            }
+        }
+        steps.push(json!(["top", 1, 1e300]));
+        expected.push(json!(""));
+        assert_eq!(run(&mut cluster, &id, json!(steps)), Ok(json!(expected)), "{steps:?}");
+    }
+}
+
+#[test]
+fn a_handler_that_has_paid_for_its_rank_ends_once_with_it_after_a_failover() {
+    let (mut cluster, _) = vault();
+    let (id, slow) = (cluster.id_on(1, "board"), cluster.id_on(3, "slow"));
+    cluster.create(&id, Some("vault"), json!({}), &[("apple", 100)]).unwrap();
+    cluster.create(&slow, Some("vault"), json!({}), &[]).unwrap();
+    run(&mut cluster, &id, json!([["set", "a", 1], ["set", "b", 2], ["set", "c", 3]])).unwrap();
+    let player = cluster.object_on(3, "player", &[]);
+    let reward = cluster.begin(&id, event_op("reward", json!(slow), Some(&player), None));
+    cluster.run_for(200 * MS);
+    assert_eq!(cluster.count(&player, "apple"), 3);
+    cluster.crash(1, Crash::PowerLoss);
+    assert_eq!(cluster.wait_for_result(reward), Ok(json!([3, 2])));
+    assert_eq!((cluster.count(&player, "apple"), cluster.count(&id, "apple")), (3, 97));
+}
+
+#[test]
+fn ranks_wait_for_the_finish_of_an_upgrade() {
+    let mut cluster = Cluster::ready(Setup { formats: OLDER, ..Setup::new(5, 1) });
+    cluster.deploy("vault", include_str!("stores.luau")).unwrap();
+    make(&mut cluster, "r:vault");
+    for rank in [json!(["ahead", 1]), json!(["top", 1, 1])] {
+        assert_eq!(run(&mut cluster, "r:vault", json!([["set", "a", 1], rank])), Err(Code::Refused));
+    }
+    assert_eq!(run(&mut cluster, "r:vault", json!([["top", 1]])), Ok(json!([""])));
+}
+
+#[test]
 fn only_a_real_change_raises_the_version_that_the_answer_has() {
     let (mut cluster, id) = vault();
     let before = cluster.get(&id).unwrap().version;
@@ -71,6 +137,8 @@ fn a_paused_turn_is_private_and_runs_again_only_if_what_it_read_has_changed() {
         (json!(["count"]), json!(["set", "z", 7]), json!(3)),
         (json!(["page"]), json!(["set", "a"]), json!("b")),
         (json!(["top", 1]), json!(["set", "a", 7]), json!("a")),
+        (json!(["top", 1, 1]), json!(["set", "z", 7]), json!("b")),
+        (json!(["ahead", 1]), json!(["set", "z", 7]), json!(2)),
         (json!(["get", "a"]), json!(["set", "b", 7]), json!(1)),
     ] {
         let (mut cluster, id) = vault();
@@ -107,6 +175,8 @@ fn an_update_is_never_lost_across_a_wait_or_a_failover() {
         (json!([effect, ["page"], sleep, set]), Err(Code::Conflict)),
         (json!([effect, ["page"], sleep, ["set", "new", 1]]), Err(Code::Conflict)),
         (json!([effect, ["get", "a"], sleep, ["top", 5], set]), Err(Code::Conflict)),
+        (json!([effect, ["top", 2, 1], sleep, set]), Err(Code::Conflict)),
+        (json!([effect, ["ahead", 1], ["top", 1, 9], sleep, ["ahead", 1]]), Ok(json!([1, "", 3]))),
         (json!([effect, ["get", "a"], sleep, ["get", "a"], set]), Ok(json!([1, 7]))),
         (json!([effect, ["get", "b"], ["count"], sleep, ["set", "b", 3], set]), Ok(json!([2, 3]))),
     ] {
@@ -121,7 +191,7 @@ fn an_update_is_never_lost_across_a_wait_or_a_failover() {
             assert_eq!(cluster.wait_for_result(sleeper).map_err(|error| error.code), outcome, "{steps} {crashes}");
             assert_eq!(
                 run(&mut cluster, &id, json!([["get", "a"]])),
-                Ok(json!([if outcome.is_ok() { 50 } else { 7 }]))
+                Ok(json!([if outcome.is_ok() && steps.as_array().unwrap().contains(&set) { 50 } else { 7 }]))
             );
         }
     }
@@ -152,6 +222,15 @@ fn bad_calls_are_refused_and_change_nothing() {
         (json!([["set", "k".repeat(257), 1]]), Code::Limit),
         (json!([["top", 0]]), Code::Invalid),
         (json!([["top", 1_001]]), Code::Limit),
+        (json!([["top", 1_001, 5]]), Code::Limit),
+        (json!([["top", 1, -1]]), Code::Invalid),
+        (json!([["top", 1, 0.5]]), Code::Invalid),
+        (json!([["top", 1, "1"]]), Code::Invalid),
+        (json!([["ahead"]]), Code::Invalid),
+        (json!([["ahead", "1"]]), Code::Invalid),
+        (json!([["ahead", 1, ""]]), Code::Invalid),
+        (json!([["ahead", 1, 5]]), Code::Invalid),
+        (json!([["ahead", 1, "k".repeat(257)]]), Code::Limit),
         (json!([["page", { "from": "a" }]]), Code::Invalid),
         (json!([["open", "no spaces"]]), Code::Invalid),
         (json!(many_stores), Code::Limit),

@@ -8,6 +8,12 @@ function script.writes_back(self)
     self.state.gold = gold + 1 -- refused
 end
 
+function script.pays_by_an_old_rank(self, event)
+    local ahead = book:ahead(5, event.avatar)
+    world.sleep(100)
+    book:set(event.avatar, ahead + 1) -- refused
+end
+
 function script.flashes(self)
     local old = self.state.colour
     self.state.colour = "red"

@@ -201,6 +201,10 @@ impl Host for TurnHost<'_> {
         crate::previous::runs_refused_handlers(self.cx.link.format)
     }
 
+    fn lacks_ranks(&self) -> bool {
+        crate::previous::lacks_ranks(self.cx.link.format)
+    }
+
     fn has_slept_anew(&self) -> bool {
         self.recall.has_slept_anew
     }
