@@ -24,8 +24,8 @@ fn checked(holder: TokenHolder) -> Result<TokenHolder, Error> {
     if holder.role == TokenRole::Creator && holder.name == OPERATOR {
         return Err(Code::Invalid.because(format!("the creator name {OPERATOR:?} belongs to the operators")));
     }
-    if holder.role != TokenRole::Game && !holder.regions.is_unscoped() {
-        return Err(Code::Invalid.because("only a game token has regions"));
+    if !matches!(holder.role, TokenRole::Game | TokenRole::Creator) && !holder.regions.is_unscoped() {
+        return Err(Code::Invalid.because("only game and creator tokens have regions"));
     }
     Ok(holder)
 }

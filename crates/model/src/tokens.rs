@@ -184,6 +184,12 @@ pub enum TokenRequest {
 }
 
 impl TokenRequest {
+    /// Whether it makes a creator's token that has regions.
+    pub fn binds_a_creator(&self) -> bool {
+        matches!(self, TokenRequest::Make { holder, .. } | TokenRequest::Rotate { holder: Some(holder), .. }
+            if holder.role == TokenRole::Creator && !holder.regions.is_unscoped())
+    }
+
     pub fn has_asker(&self) -> bool {
         matches!(self, TokenRequest::Make { .. } | TokenRequest::Rotate { .. } | TokenRequest::Revoke { .. })
     }

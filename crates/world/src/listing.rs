@@ -109,7 +109,7 @@ impl Listing {
         match &job.op {
             Op::List { after, limit } => {
                 let region = region_of(&job.object).into();
-                let is_scoped = matches!(&job.caller, Caller::Client(holder, _) if !holder.regions.is_unscoped());
+                let is_scoped = matches!(&job.caller, Caller::Client(holder, _) if !holder.reach().is_unscoped());
                 let scope = if is_scoped { Scope::RegionWithoutAvatar(region) } else { Scope::Region(region) };
                 self.page(ledger, (&scope, &scope.place_of(after), *limit as usize), scan, rows_left).map(Reply::Ids)
             }

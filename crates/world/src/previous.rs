@@ -152,3 +152,8 @@ pub fn lacks_archive(format: Format) -> bool {
 pub fn lacks_ranks(format: Format) -> bool {
     format <= PREVIOUS
 }
+
+/// Until things can be worn, a creator has no other way to give a player a HUD. No token of a creator's has regions yet.
+pub fn lets_creators_attach(format: Format) -> bool {
+    format <= PREVIOUS
+}

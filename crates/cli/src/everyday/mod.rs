@@ -120,6 +120,8 @@ pub enum Command {
     Export(With<mending::export::Args>),
     /// Remove all that a player's avatar holds, and list what else mentions the name
     Erase(With<mending::erase::Args>),
+    /// Delete a creator's objects in a region, and move their items to another object
+    Evict(With<mending::evict::Args>),
 }
 
 #[derive(clap::Args)]
@@ -273,6 +275,7 @@ pub fn run(command: Command) -> ExitCode {
         Command::Revert(with) => with.run(mending::revert::run),
         Command::Export(with) => with.run(mending::export::run),
         Command::Erase(with) => with.run(mending::erase::run),
+        Command::Evict(with) => with.run(mending::evict::run),
         Command::Token(with) => with.change(|it| &it.once, tokens::run),
         Command::Creator(with) => with.run(creators::run),
         Command::Upgrade(with) => with.run(upgrade::run),

@@ -33,7 +33,13 @@ pub struct Args {
 #[derive(clap::Subcommand)]
 enum Action {
     /// Make a token for a creator, who has their own scripts, objects and logs
-    Creator(New),
+    Creator {
+        #[command(flatten)]
+        new: New,
+        /// Make objects only in these regions, like 'wren-*,plaza' [default: in every region, which is for staff]
+        #[arg(long, value_name = "PATTERNS", value_delimiter = ',')]
+        regions: Option<Vec<String>>,
+    },
     /// Make a token for a game server, which speaks for avatars
     Game {
         #[command(flatten)]
@@ -93,11 +99,13 @@ pub struct Made {
 pub async fn run(Args { action, once }: Args, common: &Common) -> anyhow::Result<()> {
     let key = &once.lasting();
     let regions = match &action {
-        Action::Game { regions: Some(patterns), .. } => Regions::of(patterns)?,
+        Action::Game { regions: Some(patterns), .. } | Action::Creator { regions: Some(patterns), .. } => {
+            Regions::of(patterns)?
+        }
         _ => Regions::UNSCOPED,
     };
     let (role, New { name, delivery }) = match action {
-        Action::Creator(new) => (TokenRole::Creator, new),
+        Action::Creator { new, .. } => (TokenRole::Creator, new),
         Action::Game { new, .. } => (TokenRole::Game, new),
         Action::Login(new) => (TokenRole::Login, new),
         Action::Operator(new) => (TokenRole::Operator, new),

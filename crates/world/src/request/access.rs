@@ -7,8 +7,8 @@ use lanternfall_model::messages::{Purpose, check_stored_id, creator_of_feed};
 use lanternfall_model::presence::check_bare;
 use lanternfall_model::protocol::{NO_SCRIPT, Op, Supply, Wanted, Write};
 use lanternfall_model::{
-    Code, Error, MAP_OBJECT, Name, OPERATOR, Offer, Packed, Principal, Role, SCRIPT_PREFIX, Value, check_id,
-    check_name, is_private, is_secretive_table, limits, script_object_id,
+    Code, Error, Format, MAP_OBJECT, Name, OPERATOR, Offer, Packed, Principal, Role, SCRIPT_PREFIX, Value, check_id,
+    check_name, dressing_error, is_of_avatar, is_private, is_secretive_table, limits, script_object_id,
 };
 
 pub use lanternfall_model::is_bare;
@@ -38,6 +38,12 @@ pub fn wrong_offerer(id: &str) -> Error {
         true => format!("{id} is not an avatar, or not the object that made the offer"),
         false => format!("the offer was made by an earlier object named {id}"),
     })
+}
+
+/// A region may have a player's name, so its objects could otherwise dress that player.
+pub fn check_spawn((parent, creator): (&str, &str), child: &str, format: Format) -> Result<(), Error> {
+    let may_attach = is_of_avatar(parent) || creator == OPERATOR || crate::previous::lets_creators_attach(format);
+    if may_attach || !is_of_avatar(child) { Ok(()) } else { Err(dressing_error(child)) }
 }
 
 /// The script's name, if `id` is the object of one of `creator`'s scripts.

@@ -46,7 +46,7 @@ impl JobFields {
     pub fn claim(&self) -> Option<(&Regions, Option<u64>)> {
         let Caller::Client(holder, terms) = &self.caller else { return None };
         let named = terms.as_ref().and_then(|terms| terms.stay);
-        (named.is_some() || !holder.regions.is_unscoped()).then_some((&holder.regions, named))
+        (named.is_some() || !holder.reach().is_unscoped()).then_some((holder.reach(), named))
     }
 
     /// The avatar that a client speaks for.

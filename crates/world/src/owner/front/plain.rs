@@ -5,6 +5,7 @@ use crate::ledger::{Delta, Effect};
 use crate::owner::Owner;
 use crate::owner::code::scripts::no_such_script;
 use crate::owner::schedule::queue::Work;
+use crate::previous::lets_creators_attach;
 use crate::request::access::asker_of;
 use crate::request::write::patch_of;
 use crate::request::{Caller, Job, no_such_object};
@@ -44,6 +45,10 @@ impl Owner {
                 };
                 // It comes after the key's check, so a creation that a release made is still told its outcome.
                 let naming = if cx.makes_bare_names { Ok(()) } else { check_new_id(id, &creator) };
+                let naming = naming.and_then(|()| match &job.caller {
+                    Caller::Client(holder, _) if !lets_creators_attach(cx.link.format) => holder.check_building(id),
+                    _ => Ok(()),
+                });
                 let naming = naming.and_then(|()| self.check_player_name(&job, cx.link.now));
                 let name = self.kind_name(&creator, &create.script);
                 if let Err(error) = naming.and_then(|()| self.check_creation(&creator, &name, &create.state, (0, 0))) {

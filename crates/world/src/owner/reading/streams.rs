@@ -29,6 +29,7 @@ use lanternfall_model::{
 };
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Bound::Excluded;
+use std::sync::Arc;
 use xxhash_rust::xxh3::xxh3_64;
 
 /// A creator's stream that has left `Paused` unanswered for this long gives way to a new one. Its node may be dead.
@@ -82,6 +83,18 @@ struct Namesake {
     shown: BTreeSet<Name>,
 }
 
+/// The creators who are suspended. No stream shows their attachments, which would otherwise follow a player everywhere.
+#[derive(Clone, Default)]
+struct Suspended(Arc<Set<Name>>);
+
+impl Suspended {
+    #[inline]
+    fn hides(&self, id: &Name, books: &Books) -> bool {
+        let is_theirs = |object| self.0.contains(&books.kind_of(object).creator);
+        !self.0.is_empty() && is_of_avatar(id) && books.saved_row(id).object.is_some_and(is_theirs)
+    }
+}
+
 struct Stream {
     client: ClientId,
     round: Round,
@@ -106,6 +119,7 @@ struct Stream {
     /// Those of them that the listing has passed over.
     unlisted: Set<Name>,
     lines: EmitLines,
+    suspended: Suspended,
 }
 
 #[derive(Default)]
@@ -125,6 +139,9 @@ pub struct Streams {
     /// Those that have kept back a view, an emit or a cursor, and are due again at the next review.
     waiting: IndexSet<Key, Seeded>,
     index: Index,
+    suspended: Suspended,
+    /// The schedule's count of changes to its bans, as of `suspended`.
+    ban_changes: u64,
 }
 
 fn too_many_for_creator() -> Error {
@@ -223,7 +240,7 @@ impl Stream {
         if self.within.is_some() {
             return is_of_avatar(id);
         }
-        self.holder.regions.is_unscoped() || self.namesake.is_there || !is_of_avatar(id)
+        self.holder.reach().is_unscoped() || self.namesake.is_there || !is_of_avatar(id)
     }
 
     fn mark(&mut self, id: &Name) {
@@ -234,7 +251,7 @@ impl Stream {
     }
 
     fn follow_namesake(&mut self, index: &Index, books: &Books) {
-        if self.within.is_some() || self.holder.regions.is_unscoped() {
+        if self.within.is_some() || self.holder.reach().is_unscoped() {
             return;
         }
         let (region, namesake) = (&self.region, &mut self.namesake);
@@ -280,14 +297,15 @@ impl Stream {
 
     /// Says whether there is such an object.
     fn show(&mut self, id: &Name, books: &Books, link: &mut Link) -> bool {
-        if self.may_show(id) && must_keep_back(id, books) {
+        let may_show = self.may_show(id) && !self.suspended.hides(id, books);
+        if may_show && must_keep_back(id, books) {
             self.kept_back.add(id, link.now);
             self.unlisted.extend(matches!(self.stage, Stage::Listing { .. }).then(|| id.clone()));
             return true;
         }
         self.kept_back.remove(id);
         self.unlisted.remove(id);
-        if !self.may_show(id) {
+        if !may_show {
             self.forget(id);
             return false;
         }
@@ -362,12 +380,14 @@ impl Stream {
         false
     }
 
-    /// Shows first views until the node has sent its clients `end` bytes. Says whether only that has stopped it.
+    /// Shows first views until the node has sent its clients `end` bytes, or until it has hidden a step's share of objects.
+    /// Says whether only that has stopped it.
     fn list(&mut self, index: &Index, end: usize, books: &Books, link: &mut Link) -> bool {
-        let mut unchanged = Vec::new();
+        let (mut unchanged, mut may_hide) = (Vec::new(), link.capacities.due_per_step);
         while let Stage::Listing { after } = &self.stage
             && self.paused_at.is_none()
             && link.client_bytes < end
+            && may_hide > 0
         {
             let Some(id) = index.next(&self.region, after.as_ref()) else {
                 self.stage = Stage::Listed(books.revision);
@@ -375,7 +395,7 @@ impl Stream {
             };
             match self.resumption.as_mut().and_then(|resumption| resumption.pass_over(&id, books)) {
                 Some(object) => unchanged.push(object),
-                None => _ = self.show(&id, books, link),
+                None => may_hide -= usize::from(!self.show(&id, books, link)),
             }
             self.stage = Stage::Listing { after: Some(id) };
             if unchanged.len() == UNCHANGED_PER_MESSAGE {
@@ -442,7 +462,10 @@ impl Stream {
             match next {
                 Next::Emit(emit) => self.tell_emit(emit, link),
                 Next::Place(news) => self.tell(news, link),
-                Next::End if books.saved_row(id).object.is_some() && self.may_show(id) => {}
+                Next::End
+                    if books.saved_row(id).object.is_some()
+                        && self.may_show(id)
+                        && !self.suspended.hides(id, books) => {}
                 Next::End => self.tell(News::Absent(id.clone()), link),
                 Next::Gap => self.tell_of_gap(link),
             }
@@ -500,6 +523,7 @@ impl Streams {
                     kept_back,
                     unlisted,
                     lines,
+                    suspended: self.suspended.clone(),
                 });
                 *books.wants_confirmation() = true;
                 return self.all.get(&key).filter(|it| it.is_of_game_server()).map(|it| it.region.clone());
@@ -513,6 +537,26 @@ impl Streams {
             _ => {}
         }
         None
+    }
+
+    #[inline]
+    pub fn follow_bans<'a>(&mut self, (changes, banned): (u64, impl Iterator<Item = &'a Name>), books: &Books) {
+        if std::mem::replace(&mut self.ban_changes, changes) != changes {
+            self.change_suspended(Suspended(Arc::new(banned.cloned().collect())), books);
+        }
+    }
+
+    /// Marks the attachments that leave the streams, or come back to them.
+    #[cold]
+    fn change_suspended(&mut self, suspended: Suspended, books: &Books) {
+        self.index_changed_ids(books);
+        let before = std::mem::replace(&mut self.suspended, suspended.clone());
+        self.all.values_mut().for_each(|stream| stream.suspended = suspended.clone());
+        let worn = self.by_region.keys().flat_map(|avatar| self.index.of_avatar(avatar));
+        let changed = worn.filter(|id| before.hides(id, books) != suspended.hides(id, books));
+        for id in BTreeSet::from_iter(changed.cloned()) {
+            self.mark(&id);
+        }
     }
 
     /// Asks the clients of creators' streams for a sign of life.
@@ -628,6 +672,9 @@ impl Streams {
 
     /// Sends an emit of one of this shard's objects. One for an avatar comes with its `way`.
     pub fn send_emit(&mut self, spell: u64, emit: &Emit, way: Option<&Way>, books: &Books, link: &mut Link) {
+        if self.suspended.hides(&emit.id, books) {
+            return;
+        }
         self.for_each_of(region_of(&emit.id), |stream| {
             let may_hear = way.is_none_or(|way| stream.is_on(way, &emit.id));
             if spell < stream.spell || !stream.is_showing() || !stream.may_show(&emit.id) || !may_hear {

@@ -18,6 +18,8 @@ pub struct Bans {
     marks: Vec<BanMarks>,
     /// How many revocations the node had when those were counted.
     revocations: usize,
+    /// How many bans have begun or ended.
+    changes: u64,
     /// For each queue that is banned.
     paused: BTreeMap<usize, Vec<Work>>,
 }
@@ -40,12 +42,19 @@ impl Queues {
         for position in first..self.all.len() {
             let marks = &mut self.bans.marks[position];
             *marks = marks.counted(|mark| revoked.contains(mark));
+            self.bans.changes += u64::from(marks.is_banned() != self.bans.paused.contains_key(&position));
             if marks.is_banned() {
                 self.bans.paused.entry(position).or_default();
             } else if let Some(paused) = self.bans.paused.remove(&position) {
                 self.put_back(position, paused, self.rounds.now);
             }
         }
+    }
+
+    /// The banned creators, with a number that changes whenever they do.
+    #[inline]
+    pub fn banned_creators(&self) -> (u64, impl Iterator<Item = &Name>) {
+        (self.bans.changes, self.bans.paused.keys().map(|position| &self.all.creators()[*position].name))
     }
 
     #[inline]
