@@ -749,3 +749,4 @@ Another reader, who wrote none of them, read the changes that came with sites, r
 | The machine that is 250 times slower | An easier workload, and justified. `a_mild_delay_moves_shards_only_if_it_lasts` has the case that it left, for the director alone. |
 | `a_paid_call_waits_for_room_or_its_turn_at_the_end_of_a_long_chain` | As strict, and justified. Only the set-up's order changed, and the sale still follows all 14 events. |
 | `misuse_is_an_error_that_names_the_right_call` | `store:top` now has a second argument, so a table or `true` there must be refused as no `skip`. A third argument must still name the right call. |
+| `a_login_token_only_makes_reads_and_places_avatars_and_a_scoped_one_stays_in_its_regions` | It asked that a creator's token with regions be `invalid`, which is now a feature. It asks the same of a login token. |

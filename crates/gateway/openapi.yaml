@@ -508,6 +508,56 @@ paths:
       responses:
         "200": { $ref: "#/components/responses/Updates" }
         default: { $ref: "#/components/responses/Error" }
+  /v1/things:
+    post:
+      operationId: placeThing
+      summary: Make one of an avatar's unique items into an object that the avatar owns.
+      parameters: [$ref: "#/components/parameters/key", $ref: "#/components/parameters/timeout"]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [avatar, item]
+              properties:
+                avatar: { type: string }
+                item: { type: string }
+                region: { type: [string, "null"], description: "Without one, the avatar wears it." }
+                state: { type: object }
+                stay: { type: integer }
+      responses:
+        "200":
+          description: Saved.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [id, version]
+                properties: { id: { type: string }, version: { type: integer } }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/objects/{id}/pack:
+    post:
+      operationId: packThing
+      summary: Give all that a thing holds to its owner, and delete it.
+      parameters: [$ref: "#/components/parameters/id", $ref: "#/components/parameters/key", $ref: "#/components/parameters/timeout"]
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              properties:
+                to: { type: string, description: Gets the items in place of the owner. Only for operators. }
+                stay: { type: integer }
+      responses:
+        "200":
+          description: The item's name, which is new if `saved` has changed.
+          content:
+            application/json:
+              schema: { type: object, required: [item], properties: { item: { type: string } } }
+        default: { $ref: "#/components/responses/Error" }
   /v1/transfers:
     post:
       operationId: transfer
@@ -1321,7 +1371,7 @@ components:
           type: array
           minItems: 1
           items: { type: string }
-          description: A game token then reaches only these regions, their avatars and those avatars' attachments. Each is a name, or a prefix and `*`.
+          description: A game token then reaches only these regions, their avatars and those avatars' attachments. A creator's token makes objects only there. Each is a name, or a prefix and `*`.
     Positions:
       type: object
       maxProperties: 5000
@@ -1349,6 +1399,7 @@ components:
         id: { type: string }
         script: { type: [string, "null"] }
         creator: { type: string }
+        owner: { type: string, description: The avatar of a thing. Other objects have none. }
         state: { type: object, description: Fields that start with _ are shown only to the creator and operators. }
         items: { $ref: "#/components/schemas/Items" }
         properties: { type: object, additionalProperties: { type: object }, description: "Those of each unique item, if there is any." }

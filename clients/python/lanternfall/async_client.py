@@ -244,6 +244,25 @@ class AsyncClient:
         answer = await self._change("POST", "/v1/transfers", body, key, from_id, may_share=True)
         return answer["from_version"], answer["to_version"]
 
+    async def place_thing(
+        self,
+        avatar: str,
+        item: str,
+        *,
+        region: str | None = None,
+        state: dict[str, Any] | None = None,
+        stay: int | None = None,
+        key: str | None = None,
+    ) -> str:
+        """Makes one of the avatar's unique items into a thing, and returns its id. With no region, it is worn."""
+        body = _present(avatar=avatar, item=item, region=region, state=state, stay=stay)
+        return str((await self._change("POST", "/v1/things", body, key, region or avatar))["id"])
+
+    async def pack(self, id: str, *, stay: int | None = None, to: str | None = None, key: str | None = None) -> str:
+        """Gives a thing's items to its owner, deletes it, and returns the name of its own item."""
+        answer = await self._change("POST", path_of("/v1/objects/{}/pack", id), _present(stay=stay, to=to), key, id)
+        return str(answer["item"])
+
     # `supply` shows where items came from and went. It is off because programs written for a release take each row's
     # `other` for an id (journal/goods.md). Turn it on to audit an inventory. Not measured.
     async def transfers(self, id: str, *, limit: int | None = None, supply: bool = False) -> list[Transfer]:
@@ -365,7 +384,7 @@ class AsyncClient:
     async def make_token(
         self, role: str, name: str, *, regions: Iterable[str] | None = None, key: str | None = None
     ) -> str:
-        """For operators. `role` is `operator`, `game`, `login` or `creator`. Only a game token has `regions`."""
+        """For operators. `role` is `operator`, `login`, `game` or `creator`. The last two may have `regions`."""
         body = _present(role=role, name=name, regions=None if regions is None else _listed(regions))
         return str((await self._change("POST", "/v1/tokens", body, key))["token"])
 

@@ -85,10 +85,12 @@ class Object(_Answer):
     age_ms: int
     # Those of each unique item.
     properties: dict[str, dict[str, Any]] = field(default_factory=dict)
+    # The avatar of a thing.
+    owner: str | None = None
 
     @classmethod
     def from_json(cls, answer: Mapping[str, Any]) -> Self:
-        return super().from_json({"properties": {}, **answer})
+        return super().from_json({"properties": {}, "owner": None, **answer})
 
 
 @dataclass(frozen=True)

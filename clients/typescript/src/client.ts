@@ -189,6 +189,22 @@ export class Client {
     return [answer.from_version, answer.to_version];
   }
 
+  /** Makes one of the avatar's unique items into a thing, and returns its id. With no region, it is worn. */
+  async placeThing(
+    avatar: string,
+    item: string,
+    { key, ...rest }: { region?: string; state?: object; stay?: number } & Keyed = {},
+  ): Promise<string> {
+    const request = { method: "POST", path: route`/things`, body: encode({ avatar, item, ...rest }), key };
+    return (await this.change<{ id: string }>({ ...request, object: checkText("an id", rest.region ?? avatar) })).id;
+  }
+
+  /** Gives a thing's items to its owner, deletes it, and returns the name of its own item. */
+  async pack(id: string, { key, ...rest }: { stay?: number; to?: string } & Keyed = {}): Promise<string> {
+    const request = { method: "POST", path: route`/objects/${id}/pack`, body: encode(rest), key };
+    return (await this.change<{ item: string }>({ ...request, object: id })).item;
+  }
+
   // `supply` shows where items came from and went. It is off because those rows' `with` is no id (journal/goods.md).
   // Turn it on to audit an inventory. Not measured.
   /** The object's recent transfers, newest first. With `supply`, its mints and burns too. */

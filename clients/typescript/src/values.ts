@@ -51,6 +51,8 @@ export interface WorldObject<State = Fields> {
   id: string;
   script: string | null;
   creator: string;
+  /** The avatar of a thing. */
+  owner?: string;
   state: State;
   items: Items;
   /** Those of its unique items, if it has any. */

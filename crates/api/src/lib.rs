@@ -10,6 +10,7 @@ mod parts;
 mod refusal;
 pub mod routes;
 mod stores;
+mod things;
 pub mod unused;
 pub mod watch;
 

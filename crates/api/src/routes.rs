@@ -16,7 +16,7 @@ const STAY: &str = "/v1/avatars/{id}/region";
 pub type Parse = fn(Parts) -> Parsed;
 
 /// The routes that each become one request to an owner. The gateway and the C library both serve every row.
-pub const PLAIN: [(Method, &str, Parse); 16] = [
+pub const PLAIN: [(Method, &str, Parse); 18] = [
     (Method::PUT, OBJECT, objects::create),
     (Method::PATCH, OBJECT, objects::write),
     (Method::DELETE, OBJECT, objects::delete),
@@ -29,6 +29,8 @@ pub const PLAIN: [(Method, &str, Parse); 16] = [
     (Method::POST, "/v1/objects/{id}/keys", frames::taken_keys),
     (Method::GET, "/v1/objects/{id}/transfers", objects::transfers),
     (Method::POST, "/v1/transfers", objects::transfer),
+    (Method::POST, "/v1/things", crate::things::place),
+    (Method::POST, "/v1/objects/{id}/pack", crate::things::pack),
     (Method::GET, STAY, avatars::stay),
     (Method::PUT, STAY, avatars::place),
     (Method::GET, "/v1/regions/{region}/objects", objects::list),

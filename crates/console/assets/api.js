@@ -5,6 +5,7 @@
  * @property {string} id
  * @property {string | null} script
  * @property {string} creator
+ * @property {string} [owner]
  * @property {Record<string, any>} state
  * @property {Record<string, number>} items
  * @property {Record<string, object>} [properties]

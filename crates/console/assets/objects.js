@@ -120,10 +120,11 @@ function scriptForm(id) {
  * @param {HTMLElement} body
  * @param {WorldObject} object
  */
-function describe(body, { script, creator, version, state, items, properties }) {
+function describe(body, { script, creator, owner, version, state, items, properties }) {
   const facts = {
     Script: script ? scriptLink(script, creator, true) : "none",
     Creator: creator,
+    ...(owner && { Owner: owner }),
     Version: String(version),
     Items: itemChips(items, properties),
   };

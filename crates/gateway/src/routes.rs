@@ -121,7 +121,7 @@ impl Api {
         let (started, method, path) = (Instant::now(), request.method(), request.uri().path());
         let key = request.headers().get(keys::HEADER).cloned();
         let is_from_page = request.headers().contains_key(header::ORIGIN) && path.starts_with("/v1/");
-        let is_timed = path.starts_with("/v1/objects/") || path == "/v1/transfers";
+        let is_timed = path.starts_with("/v1/objects/") || path == "/v1/transfers" || path == "/v1/things";
         // A connection's own memory has left the caches since its last request. A new box reuses what another has just freed.
         let mut response = match plain_event(method, path) {
             Some(event) => Box::pin(self.event(event, request)).await.into_response(),

@@ -24,6 +24,10 @@ pub const CREATORS_KINDS_BY_GIFT: usize = 100;
 /// The kinds of goods that a purchase may bring beyond those that its offer wants, as a box of surprises does.
 pub const SURPRISES_PER_TRADE: usize = 16;
 pub const PROPERTIES_BYTES: usize = 1 << 10;
+/// Of a thing's `saved`, beside its item's other properties.
+pub const SAVED_BYTES: usize = 1 << 10;
+pub const ITEM_KINDS_PER_THING: usize = 100;
+pub const WORN_THINGS: u32 = 32;
 /// On one side of an offer, or of a script's trade.
 pub const ITEM_KINDS_PER_TRADE: usize = 512;
 pub const LEGS_PER_TRADE: usize = 8;

@@ -174,6 +174,7 @@ impl Plan {
                 !self.market.has(&row.id) && !has_own_checker(&row.id) && !crate::workload::square::has(&row.id)
             })
             .filter(|row| !row.id.starts_with(crate::workload::border::ID_START))
+            .filter(|row| !row.id.starts_with(crate::workload::attic::ID_START))
     }
 }
 

@@ -41,10 +41,13 @@ pub enum FastPath {
     FurtherReceipt,
     ChangedWaits,
     Tail,
+    PlacedThing,
+    PackedThing,
+    PackingAgain,
 }
 
 /// In the order of the variants.
-const NAMES: [&str; FastPath::Tail as usize + 1] = [
+const NAMES: [&str; FastPath::PackingAgain as usize + 1] = [
     "sales",
     "sales committed as one row",
     "calls that kept a sale",
@@ -82,6 +85,9 @@ const NAMES: [&str; FastPath::Tail as usize + 1] = [
     "receipts taken with an earlier one",
     "records of changed waits",
     "tails",
+    "things placed",
+    "things packed",
+    "packings begun again",
 ];
 
 /// How often each path was taken.

@@ -28,8 +28,8 @@ export type View = { id: string, creator: string, state: State, version: number,
 --- Who made an item, and what it was minted with. A counted item's `properties` are empty.
 export type Item = { creator: string, properties: State }
 
---- A handler's first argument.
-export type Self = { id: string, creator: string, version: number, state: State }
+--- A handler's first argument. Only a thing has an `owner`, which is its avatar.
+export type Self = { id: string, creator: string, owner: string?, version: number, state: State }
 
 --- A handler's second argument.
 export type Event = {
@@ -152,6 +152,10 @@ declare sim: {
     store: (id: string, name: string) -> { [string]: any },
     write: (id: string, change: Change & { mint: Items?, burn: Items? }) -> number,
     transfer: (transfer: { from: string, to: string, give: Items?, take: Items? }) -> (),
+    --- Places one of the avatar's unique items, and returns the thing's id. With no region, it is worn.
+    place_thing: (avatar: string, item: string, region: string?) -> string,
+    --- Gives a thing back to its owner, and returns its item's name.
+    pack: (id: string) -> string,
     withdraw: (id: string, avatar: string) -> boolean,
     frame: (region: string, positions: { [string]: vector }) -> (),
     place: (avatar: string, region: string?) -> number?,

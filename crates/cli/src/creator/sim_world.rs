@@ -13,6 +13,7 @@ use lanternfall_model::presence::Placing;
 use lanternfall_model::protocol::{Create, Op, Reply, Supply, Transfer, Write};
 use lanternfall_model::space::{Frame, Positions};
 use lanternfall_model::stores::{Found, StoreQuery};
+use lanternfall_model::things::{Packing, Placement};
 use lanternfall_model::*;
 use lanternfall_sim::cluster::{Crash, node_on};
 use lanternfall_sim::{Cluster, Setup};
@@ -43,6 +44,8 @@ pub enum Step {
     Store { id: Name, name: Name },
     Write { id: Name, change: Change },
     Transfer { transfer: TransferFields },
+    PlaceThing { avatar: Name, item: Name, region: Option<Name> },
+    Pack { id: Name },
     Withdraw { id: Name, avatar: Name },
     Frame { region: Name, positions: Packed },
     Place { avatar: Name, region: Option<Name> },
@@ -207,6 +210,18 @@ impl SimWorld {
             Step::Transfer { transfer: TransferFields { from, to, give, take } } => {
                 self.cluster.call(&from, Op::Transfer(Box::new(Transfer { to, give, take })))?;
                 self.cluster.run_for(AFTERMATH);
+            }
+            Step::PlaceThing { avatar, item, region } => {
+                let (id, op) = Placement::request(&avatar, &item, region.as_deref(), Packed::NIL)?;
+                self.cluster.call(&id, op)?;
+                self.cluster.run_for(SETTLE);
+                return Ok(json!(id));
+            }
+            Step::Pack { id } => {
+                if let Reply::Result { result: item, .. } = self.cluster.call(&id, Packing::request(None))? {
+                    self.cluster.run_for(AFTERMATH);
+                    return Ok(json!(item));
+                }
             }
             Step::Withdraw { id, avatar } => {
                 return Ok(json!(self.cluster.call(&id, Op::Withdraw { avatar })? == Reply::Count(1)));

@@ -28,6 +28,7 @@ pub mod objects;
 mod scripts;
 mod secret;
 mod status;
+mod things;
 pub mod tokens;
 mod top;
 mod trace;
@@ -70,6 +71,10 @@ pub enum Command {
     Write(With<objects::Write>),
     /// Move items between two objects, all or nothing
     Transfer(With<objects::Transfer>),
+    /// Make one of an avatar's unique items into an object that the avatar owns
+    Place(With<things::Place>),
+    /// Give a placed thing back to its owner as an item
+    Pack(With<things::Pack>),
     /// Print where an avatar is, or log it in, hand it over or log it out
     Avatar(With<avatars::Args>),
     /// End an avatar's standing offer at an object
@@ -260,6 +265,8 @@ pub fn run(command: Command) -> ExitCode {
         Command::Frame(with) => with.run(frames::run),
         Command::Delete(with) => with.change(|it| &it.target.once, objects::delete),
         Command::List(with) => with.run(objects::list),
+        Command::Place(with) => with.change(|it| &it.terms.once, things::place),
+        Command::Pack(with) => with.change(|it| &it.terms.once, things::pack),
         Command::Transfers(with) => with.run(objects::transfers),
         Command::Failed(with) => with.change(|it| &it.once, failed::run),
         Command::Feed(with) => with.run(feed::run),

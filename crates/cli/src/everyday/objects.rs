@@ -13,7 +13,7 @@ use std::collections::BTreeMap;
 
 type Count = (String, u64);
 
-fn parse_json(text: &str) -> Result<Packed, String> {
+pub(super) fn parse_json(text: &str) -> Result<Packed, String> {
     let hint = r#"quote it for the shell, like '{"price": 10}' or '"text"'"#;
     let value = serde_json::from_str(text).map_err(|cause| format!("not JSON ({cause}); {hint}"))?;
     // The request is then `invalid`, as it would be from any client.

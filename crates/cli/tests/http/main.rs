@@ -46,6 +46,7 @@ mod scripts;
 mod slow_readers;
 mod stores;
 mod surge;
+mod things;
 mod tokens;
 mod turns;
 mod uploads;

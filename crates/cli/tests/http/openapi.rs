@@ -44,7 +44,12 @@ fn every_documented_operation_answers_as_documented() {
     );
     cluster.ok(1, "PUT", "/v1/objects/r:faulty", json!({ "script": "faulty" }));
     assert_eq!(operator.send("POST /v1/objects/r:faulty/events/go", "{}").failure().1, "script_error");
+    let chair = crate::things::buy_chair(&cluster, "ann");
+    let placing = json!({ "avatar": "ann", "item": chair, "region": "r", "state": { "x": 1 } }).to_string();
+    let packing = format!("/v1/objects/r:{}~ann/pack", chair.split_once('#').unwrap().1);
     let examples = [
+        ("post", "/v1/things", "", placing.as_str()),
+        ("post", "/v1/objects/{id}/pack", packing.as_str(), ""),
         ("get", "/v1/objects/{id}/failed", "/v1/objects/lost/failed", ""),
         ("delete", "/v1/objects/{id}/failed/{number}", cleared.as_str(), ""),
         ("post", "/v1/objects/{id}/failed/{number}/retry", retried.as_str(), ""),

@@ -168,8 +168,7 @@ fn a_login_token_only_makes_reads_and_places_avatars_and_a_scoped_one_stays_in_i
         let answer = who.send(line, body);
         assert_eq!(answer.status, status, "{line} {body}: {answer:?}");
     }
-    for holder in
-        [json!({ "role": "game", "regions": [] }), json!({ "role": "creator", "name": "a", "regions": ["r"] })]
+    for holder in [json!({ "role": "game", "regions": [] }), json!({ "role": "login", "name": "a", "regions": ["r"] })]
     {
         assert_eq!(Visitor::operator(&cluster, 1).send("POST /v1/tokens", holder).failure(), (400, "invalid"));
     }

@@ -53,6 +53,10 @@ oc       | DELETE /v1/objects/r:door | | r:door | "Delete"
 ogrc     | POST /v1/objects/r:door/events/say | {} | r:door | {"Event": {"name": "say", "args": null}}
 ogr      | POST /v1/objects/r:door/events/say | {"avatar": "ann"} | r:door | {"Event": {"name": "say", "args": null, "avatar": "ann"}}
 og       | POST /v1/objects/r:door/events/say | {"avatar": "bo"} | r:door | {"Event": {"name": "say", "args": null, "avatar": "bo"}}
+ogr      | POST /v1/things | {"avatar": "ann", "item": "cleo/chair#1", "region": "r", "stay": STAY}
+ogr      | | | ann:worn.1~ann | {"PlaceThing": {"item": "cleo/chair#1", "state": {}}}
+ogr      | POST /v1/objects/r:1~ann/pack | {} | r:1~ann | {"Pack": {}}
+o        | POST /v1/objects/r:1~ann/pack | {"to": "ann"} | r:1~ann | {"Pack": {"to": "ann"}}
 ogr      | DELETE /v1/objects/r:door/offers/ann | | r:door | {"Withdraw": {"avatar": "ann"}}
 og       | DELETE /v1/objects/r:door/offers/bo | | r:door | {"Withdraw": {"avatar": "bo"}}
 oc       | PUT /v1/objects/r:door/script | {"script": "door"} | r:door | {"SetScript": {"script": "door", "init": false}}
@@ -122,7 +126,8 @@ fn rows(stay: u64) -> Vec<Row> {
     let row = |line: &str| {
         let mut cells = line.split('|').map(|cell| cell.trim().to_owned());
         let [allowed, route, body, id, op] = [(); 5].map(|()| cells.next().unwrap_or_default());
-        let call = || Call::new(&*id, serde_json::from_str(&op).expect(line)).stay((id == "ann").then_some(stay));
+        let call =
+            || Call::new(&*id, serde_json::from_str(&op).expect(line)).stay(id.starts_with("ann").then_some(stay));
         Row { allowed, route, body, call: (!id.is_empty()).then(call) }
     };
     table.replace("OBJECTS", &json!(objects).to_string()).trim().lines().map(row).collect()

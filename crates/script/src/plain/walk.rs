@@ -388,7 +388,7 @@ impl<'a> Walk<'a> {
             return Some(Held::Known(self.stack.new_text(self.run.object.as_bytes())));
         } else if self.is(key, Known::Version) {
             return None;
-        } else if self.is(key, Known::Creator)
+        } else if (self.is(key, Known::Creator) || lanternfall_model::things::is_thing(&self.run.object))
             && look_up(self.stack, self.stack.kept(&self.run.handlers).table()?, name)?.is_nil()
         {
             return Some(Held::Data);

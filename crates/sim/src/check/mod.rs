@@ -50,6 +50,7 @@ pub mod stays;
 pub mod stops;
 pub mod stores;
 mod survival;
+pub mod things;
 mod timers;
 mod traces;
 mod transfers;

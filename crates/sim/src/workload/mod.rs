@@ -4,6 +4,7 @@
 //! or one bit of a *lane*, an item that only ever moves from one given object to another. Any view of an object
 //! therefore says exactly which steps it holds, and how many times.
 
+pub mod attic;
 pub mod bazaar;
 pub mod border;
 mod duel;

@@ -6,6 +6,7 @@ use lanternfall_model::items::is_goods;
 use lanternfall_model::messages::{Purpose, check_stored_id, creator_of_feed};
 use lanternfall_model::presence::check_bare;
 use lanternfall_model::protocol::{NO_SCRIPT, Op, Supply, Wanted, Write};
+use lanternfall_model::things::{SAVED, is_thing};
 use lanternfall_model::{
     Code, Error, Format, MAP_OBJECT, Name, OPERATOR, Offer, Packed, Principal, Role, SCRIPT_PREFIX, Value, check_id,
     check_name, dressing_error, is_of_avatar, is_private, is_secretive_table, limits, script_object_id,
@@ -40,10 +41,15 @@ pub fn wrong_offerer(id: &str) -> Error {
     })
 }
 
-/// A region may have a player's name, so its objects could otherwise dress that player.
+/// A region may have a player's name, and its objects must not dress that player.
 pub fn check_spawn((parent, creator): (&str, &str), child: &str, format: Format) -> Result<(), Error> {
+    allow(!is_thing(parent), "a thing cannot spawn, since its owner could not pack what it left behind")?;
     let may_attach = is_of_avatar(parent) || creator == OPERATOR || crate::previous::lets_creators_attach(format);
     if may_attach || !is_of_avatar(child) { Ok(()) } else { Err(dressing_error(child)) }
+}
+
+pub fn check_destroy(id: &str) -> Result<(), Error> {
+    allow(!is_thing(id), "a thing is its owner's, and cannot destroy itself")
 }
 
 /// The script's name, if `id` is the object of one of `creator`'s scripts.
@@ -194,6 +200,19 @@ pub fn check_request(caller: &Caller, id: &str, op: &Op) -> Result<(), Error> {
             allow(is_operator || mend.mint_unique.is_none(), "only an operator can mint a unique item by a write")?;
             check_supply(&mend.supply, is_operator || !mend.supply.has_items()).and_then(|()| mend.check())
         }
+        Op::PlaceThing(placement) => {
+            allow(is_operator || holder.role == Role::Game, "only a game server or an operator places a thing")?;
+            placement.check(id)?;
+            allow(is_operator || !placement.state.has_private_field(), "a game server gives a thing no private field")
+        }
+        Op::Pack(packing) => {
+            allow(is_operator || holder.role == Role::Game, "only a game server or an operator packs a thing")?;
+            allow(is_operator || packing.to.is_none(), "only an operator packs a thing for another than its owner")?;
+            packing.check(id)
+        }
+        Op::Create(_) if is_thing(id) => {
+            Err(Code::Invalid.because(format!("{id} has a `~`, which only the id of a placed thing may have")))
+        }
         Op::Create(create) => {
             allow(holder.role != Role::Game, "a game server cannot make objects")?;
             allow(
@@ -276,6 +295,30 @@ pub fn asker_of(caller: &Caller) -> Option<&Name> {
     }
 }
 
+/// A thing's rules, where they differ from those of any other object.
+fn ruling_for_thing(holder: &Principal, op: &Op) -> Option<Result<(), Error>> {
+    let takes_items = matches!(op, Op::Transfer(_)) || op.supply().is_some_and(Supply::has_items);
+    Some(match op {
+        Op::Pack(_) => Ok(()),
+        Op::Delete => allow(false, "a thing is its owner's, and cannot be deleted; pack it"),
+        _ if matches!(op, Op::SetScript { .. }) || matches!(op, Op::Mend(mend) if mend.removes_script) => {
+            allow(false, "a thing's script is the one that its item names")
+        }
+        _ if takes_items && holder.role != Role::Operator => {
+            allow(false, "only a thing's script or an operator moves its items")
+        }
+        _ if holder.role == Role::Game => {
+            let Write { set, add, .. } = write_in(op)?;
+            let is_kept_out = |it: &Packed| it.has_private_field() || it.fields().any(|(field, _)| field == SAVED);
+            allow(
+                !is_kept_out(set) && !is_kept_out(add),
+                "a game server writes a thing's public fields, apart from `saved`",
+            )
+        }
+        _ => return None,
+    })
+}
+
 /// The checks that need the object's creator.
 pub fn check_object(caller: &Caller, id: &str, op: &Op, creator: &str) -> Result<(), Error> {
     if let (Caller::Script { .. }, Op::Event { avatar: Some(_), .. }) = (caller, op) {
@@ -288,6 +331,13 @@ pub fn check_object(caller: &Caller, id: &str, op: &Op, creator: &str) -> Result
         // The sender may have been an earlier object with this id.
         (Caller::Script { sender, .. }, Op::Event { name, .. }) if name.starts_with('_') => {
             allow(sender.creator == creator, "only the object itself can raise a `_` handler")
+        }
+        (Caller::Client(holder, _), _)
+            if !matches!(op, Op::Event { .. })
+                && is_thing(id)
+                && let Some(ruling) = ruling_for_thing(holder, op) =>
+        {
+            ruling
         }
         (_, Op::Place(_) | Op::Stay) => check_avatar(id, creator),
         (_, Op::Store(read)) if !is_private(read.0.as_bytes()) => Ok(()),

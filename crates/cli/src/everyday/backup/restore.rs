@@ -189,7 +189,8 @@ async fn fill(
         anyhow::Ok((notice, kept))
     };
     let (notice, kept) = stages.await.context(STOPPED)?;
-    let erasure = if is_first { erase_again(&client, &erased, TIMEOUT_MS).await } else { Ok(()) };
+    let erasure =
+        if is_first { erase_again(&client, &erased, (&args.file, args.at), TIMEOUT_MS).await } else { Ok(()) };
     let Restore { header, summary, set_aside, .. } = restore;
     if let count @ 1.. = summary.suspended_handlers_left_out {
         warn(format_args!("warning: the version that wrote this backup left out {count} large suspended handlers"));

@@ -17,12 +17,13 @@ use lanternfall_model::limits::LIST_PAGE;
 use lanternfall_model::mending::Mend;
 use lanternfall_model::presence::{Placing, check_bare};
 use lanternfall_model::protocol::{Create, Op, Reply, Supply, Write};
+use lanternfall_model::things::{Packing, is_thing, owner_of};
 use lanternfall_model::{
-    ATTACHMENT_MARK, Code, Error, Items, Map, Name, OPERATOR, format_name, is_of_avatar, region_of,
+    ATTACHMENT_MARK, Code, Error, Items, Map, Name, OPERATOR, Set, format_name, is_of_avatar, region_of,
 };
 use serde_json::Value as Json;
 use std::collections::BTreeMap;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 const AT_ONCE: usize = 32;
 
@@ -56,7 +57,8 @@ pub async fn run(Args { avatar, from }: Args, common: &Common) -> Result<()> {
             warn("warning: a restore of an earlier backup's file brings the player back, so erase them again after one")
         }
     }
-    erase(world, &avatar).await.with_context(|| format!("{avatar} is not wholly erased; run this again"))?;
+    let things = things_of(&mut saved, std::slice::from_ref(&avatar))?;
+    erase(world, &avatar, &things).await.with_context(|| format!("{avatar} is not wholly erased; run this again"))?;
 
     let mut text = format!("erased {avatar}");
     for (creator, lines) in &others {
@@ -68,9 +70,19 @@ pub async fn run(Args { avatar, from }: Args, common: &Common) -> Result<()> {
 }
 
 /// For a restore from an archive.
-pub async fn erase_again(client: &Client, avatars: &[Name], timeout_ms: u32) -> Result<()> {
+pub async fn erase_again(
+    client: &Client,
+    avatars: &[Name],
+    (from, at_ms): (&Path, Option<u64>),
+    timeout_ms: u32,
+) -> Result<()> {
+    if avatars.is_empty() {
+        return Ok(());
+    }
+    let things = things_of(&mut Saved::open(from, at_ms)?, avatars)?;
     let (world, progress) = (World { client, timeout_ms }, progress(avatars.len() as u64));
-    let erase = async |avatar| erase(world, avatar).await.with_context(|| format!("run `lanternfall erase {avatar}`"));
+    let erase =
+        async |avatar| erase(world, avatar, &things).await.with_context(|| format!("run `lanternfall erase {avatar}`"));
     let outcomes = stream::iter(avatars).map(erase).buffer_unordered(AT_ONCE).inspect(|_| progress.inc(1));
     let failures = Vec::from_iter(outcomes.collect::<Vec<_>>().await.into_iter().filter_map(Result::err));
     progress.finish_and_clear();
@@ -93,7 +105,7 @@ fn check_avatar(id: &Name, creator: &Name) -> Result<(), Error> {
 
 /// Says whether the backup has the avatar, and gives the lines of others by their creator.
 fn find_mentions(saved: &mut Saved, avatar: &Name) -> Result<(bool, BTreeMap<Name, Vec<Json>>)> {
-    let is_own = |id: &Name| is_of_avatar(id) && region_of(id) == avatar.as_str();
+    let is_own = |id: &Name| (is_of_avatar(id) && region_of(id) == avatar.as_str()) || owner_of(id) == Some(avatar);
     let mut in_stores = Map::<Name, Vec<Json>>::default();
     let pick = |id: Name, part| {
         let lines = lines_of_store(&id, part).filter(|line| !is_own(&id) && mentions(line, avatar));
@@ -120,9 +132,29 @@ fn find_mentions(saved: &mut Saved, avatar: &Name) -> Result<(bool, BTreeMap<Nam
     Ok((was_saved, others))
 }
 
+/// The things that these avatars had placed as of the backup, by their owner.
+fn things_of(saved: &mut Saved, avatars: &[Name]) -> Result<Map<Name, Vec<Name>>> {
+    let (owners, mut things) = (Set::from_iter(avatars.iter().cloned()), Map::<Name, Vec<Name>>::default());
+    let pick = |id: Name, _| Some((owner_of(&id).map(Name::from).filter(|owner| owners.contains(owner))?, id));
+    saved.objects(pick, |(owner, id)| {
+        things.entry(owner).or_default().push(id);
+        true
+    })?;
+    Ok(things)
+}
+
+async fn pack(world: World<'_>, id: &Name) -> Result<(), Error> {
+    match world.ask(id, Packing::request(None)).await {
+        Err(error) if error.code != Code::NotFound => Err(error),
+        _ => Ok(()),
+    }
+}
+
 /// The avatar goes first, so that it is logged out and its script stops, and then once more for what its attachments have sent it.
-async fn erase(world: World<'_>, avatar: &Name) -> Result<(), Error> {
+async fn erase(world: World<'_>, avatar: &Name, things: &Map<Name, Vec<Name>>) -> Result<(), Error> {
     persistently(async || empty(world, avatar).await).await?;
+    let placed = stream::iter(things.get(avatar).into_iter().flatten()).map(Ok);
+    placed.try_for_each_concurrent(AT_ONCE, |id| persistently(async move || pack(world, id).await)).await?;
     persistently(async || {
         if delete_attachments(world, avatar).await? {
             return Err(Error::conflict_at(avatar, "keeps getting new attachments"));
@@ -168,6 +200,9 @@ async fn delete_attachments(world: World<'_>, avatar: &Name) -> Result<bool, Err
 }
 
 async fn delete(world: World<'_>, id: &Name) -> Result<(), Error> {
+    if is_thing(id) {
+        return pack(world, id).await;
+    }
     let Some(view) = world.view(id).await? else { return Ok(()) };
     let burn = Op::Supply(Box::new(Supply { burn: view.items.counts(), ..Supply::default() }));
     for op in

@@ -20,8 +20,10 @@ const PAUSE_STEP: Duration = Duration::from_millis(100);
 const AT_ONCE: usize = 64;
 
 #[derive(clap::Args)]
-#[command(after_help = "Revoke the creator's token for the region first. It is safe to run again.
-Example:\n  lanternfall evict wren-1 --creator wren --to wren")]
+#[command(
+    after_help = "Revoke the creator's token for the region first. It skips players' things, and is safe to run again.
+Example:\n  lanternfall evict wren-1 --creator wren --to wren"
+)]
 pub struct Args {
     /// The region to clear
     region: Name,
@@ -78,7 +80,7 @@ pub async fn run(args: Args, common: &Common) -> Result<()> {
 
 impl Args {
     fn may_evict(&self, id: &Name) -> bool {
-        region_of(id) == self.region.as_str() && !is_bare(id)
+        region_of(id) == self.region.as_str() && !is_bare(id) && !lanternfall_model::things::is_thing(id)
     }
 
     async fn clear(&self, world: World<'_>) -> Result<Round, Error> {

@@ -67,6 +67,8 @@ enum Status {
     Reverted,
     Remade,
     Erased,
+    /// A thing that is an item again.
+    Packed,
     Left,
 }
 
@@ -182,6 +184,10 @@ impl Reverter<'_> {
             return Ok(());
         }
         let mut live = self.world.read(id).await?;
+        if live.is_none() && lanternfall_model::things::is_thing(id) {
+            report.status = Status::Packed;
+            return Ok(());
+        }
         // A later try may find the object as an earlier one has left it, and the report is of what was there at first.
         let is_new = matches!(report.status, Status::Same | Status::Differs);
         if live.is_none() {
@@ -289,6 +295,7 @@ impl Status {
             Status::Reverted => "reverted",
             Status::Remade => "made again",
             Status::Erased => "erased, and skipped",
+            Status::Packed => "packed, and skipped",
             Status::Left => "left",
         }
     }

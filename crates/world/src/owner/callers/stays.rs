@@ -17,7 +17,7 @@ use lanternfall_model::{Code, Error, Name, Offer, is_of_avatar, region_of};
 use std::num::NonZeroU64;
 use std::sync::Arc;
 
-fn needs_stay(avatar: &str) -> Error {
+pub fn needs_stay(avatar: &str) -> Error {
     Code::Invalid.because(format!("a token with regions must give the `stay` of {avatar}, which placing it returns"))
 }
 

@@ -69,6 +69,8 @@ impl Owner {
                 }
             }
             Op::Transfer(_) => return self.begin_transfer(job, cx),
+            Op::PlaceThing(_) => return self.place_thing(job, cx),
+            Op::Pack(_) => return self.pack_thing(job, cx),
             Op::Deploy { .. } | Op::RestoreScript { .. } => return self.begin_compile(job, cx),
             Op::Backup(_) => {
                 if self.books.is_restoring {
@@ -172,13 +174,21 @@ impl Owner {
         if let Err(error) = self.check_removable(id, None, None) {
             return self.answer(job.origin, Err(error), Some(self.books.revision), cx);
         }
-        if self.has_too_many_sends(id) || self.has_too_many_failed_sends(id) {
-            self.return_slice(id, cx);
-            let queue = self.queue_of(id).expect("it is removable");
-            return self.schedule.queues.put_back(queue, vec![Work::Request(job)], cx.link.now);
-        }
-        self.delete(id, cx);
+        let Some(job) = self.unless_sends_remain(job, cx) else { return };
+        self.delete(&job.object, cx);
         self.answer_logged(job.origin, Ok(Reply::Version(self.books.revision)), cx);
+    }
+
+    /// If the object has too many sends to return in one step, returns some and queues its removal again.
+    pub(super) fn unless_sends_remain(&mut self, job: Job, cx: &mut Context) -> Option<Job> {
+        let id = &job.object;
+        if !self.has_too_many_sends(id) && !self.has_too_many_failed_sends(id) {
+            return Some(job);
+        }
+        self.return_slice(id, cx);
+        let queue = self.queue_of(id).expect("the request found it");
+        self.schedule.queues.put_back(queue, vec![Work::Request(job)], cx.link.now);
+        None
     }
 
     pub fn handle_compiled(&mut self, number: u64, script: Result<Script, Error>, cx: &mut Context) {

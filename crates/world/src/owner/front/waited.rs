@@ -87,13 +87,13 @@ impl Owner {
 
     pub(super) fn apply_waiting_write(&mut self, mut job: Job, cx: &mut Context) {
         // A delete has at least half of its time left.
-        if let Op::Delete = job.op {
+        if job.op.is_removal() {
             job.due_ms = None;
         }
         if self.is_version_in_doubt(&job) {
             self.unbar_lane(&job);
             self.refuse_version_in_doubt(job, cx);
-        } else if matches!(job.op, Op::Delete) && self.must_write_wait(&job) {
+        } else if job.op.is_removal() && self.must_write_wait(&job) {
             self.refuse_delete(job, cx);
         } else if job.sender().is_some() && self.is_write_kept_out(&job) {
             self.refuse_for_stalled_start(job, cx);

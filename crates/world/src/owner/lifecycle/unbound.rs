@@ -9,7 +9,7 @@ use crate::owner::schedule::queue::Work;
 use crate::request::Caller;
 use crate::versions::plain_name;
 use lanternfall_model::protocol::Op;
-use lanternfall_model::{Code, Error, Name};
+use lanternfall_model::{Code, Error, Name, things};
 
 impl Owner {
     pub(in crate::owner) fn check_scripts(&mut self, cx: &mut Context) {
@@ -19,7 +19,7 @@ impl Owner {
                 // Deleting an object lets its work go on, and what is parked now is a later object's.
                 if life == line.closed_object().and_then(|id| self.books.life_of(id)) {
                     let is_awaited =
-                        self.script_awaited_in(&line).is_some_and(|it| plain_name(it) == plain_name(&script));
+                        self.script_awaited_in(&line).is_some_and(|it| plain_name(&it) == plain_name(&script));
                     let failure = failure.filter(|_| is_awaited);
                     self.end_lookup(line, &creator, failure.as_ref(), cx);
                 }
@@ -39,11 +39,14 @@ impl Owner {
     }
 
     /// That of the first work which is parked under this name. The one that began a lookup may have passed its deadline.
-    fn script_awaited_in(&self, line: &Line) -> Option<&Name> {
+    fn script_awaited_in(&self, line: &Line) -> Option<Name> {
         match self.schedule.queues.parked(line.clone()).first()? {
-            Work::Request(job) if let Op::SetScript { script, .. } = &job.op => Some(script),
-            Work::Request(job) if let Op::Create(create) = &job.op => create.script.as_ref(),
-            _ => self.books.kind_of(self.books.objects.get(line.closed_object()?)?).script.as_ref(),
+            Work::Request(job) if let Op::SetScript { script, .. } = &job.op => Some(script.clone()),
+            Work::Request(job) if let Op::Create(create) = &job.op => create.script.clone(),
+            Work::Request(job) if let Op::PlaceThing(placement) = &job.op => {
+                things::script_of(&placement.item, placement.properties.as_ref()?).ok()
+            }
+            _ => self.books.kind_of(self.books.objects.get(line.closed_object()?)?).script.clone(),
         }
     }
 

@@ -6,7 +6,7 @@ use crate::owner::Owner;
 use crate::request::no_such_object;
 use crate::versions::is_deleted;
 use lanternfall_model::protocol::Create;
-use lanternfall_model::{ATTACHMENT_MARK, Code, Error, Items, Name, Packed, Set, limits};
+use lanternfall_model::{ATTACHMENT_MARK, Code, Error, Items, Name, Packed, Set, limits, things};
 
 /// Handling a value this small is part of any work's usual cost.
 const SMALL_BYTES: usize = 256;
@@ -101,6 +101,9 @@ impl Owner {
         old: usize,
         state: &Packed,
     ) -> Result<(), Error> {
+        if things::is_thing(id) {
+            things::check_saved(state)?;
+        }
         let new = state.bytes().len();
         if new > SMALL_BYTES {
             self.charge_for_sending(id, new);

@@ -4,6 +4,7 @@ use crate::invariants::{Findings, invariant};
 use crate::ledger::Ledger;
 use crate::owner::schedule::invariants::Resumes;
 use crate::owner::trading::live::{Asker, Trades};
+use crate::owner::trading::parties::Stage;
 use crate::owner::trading::sales::{Sales, Votes};
 use crate::pool::Charge;
 use crate::tickets::SALE;
@@ -32,9 +33,11 @@ impl Trades {
             let (id, has_holds) = (&trade.own.id, trade.parties.0.iter().any(|party| party.hold().is_some()));
             let is_own = trade.id.number == number && number <= self.last_number && self.sales.get(number).is_none();
             invariant!(findings, "a trade has a number of its own", is_own, "trade {number} of {id}");
-            let is_covered = trade.reservation.is_some() || !has_holds;
+            let has_asked = trade.parties.0.iter().all(|party| party.stage == Stage::Asked || party.hold().is_some());
+            let is_under_way = if trade.is_placing() { has_asked } else { trade.reservation.is_some() };
+            let is_covered = is_under_way || !has_holds;
             invariant!(findings, "a trade with holds has its reservation", is_covered, "trade {number} of {id}");
-            let will_ask = trade.reservation.is_some() || paused.contains(&number);
+            let will_ask = is_under_way || paused.contains(&number);
             invariant!(findings, "a trade with no reservation will ask again", will_ask, "trade {number} of {id}");
             let is_reviewed = trade.review_at.map_or(!has_holds, |due| reviews.contains(&(due, number)));
             invariant!(findings, "a trade with holds has a review coming", is_reviewed, "trade {number} of {id}");
@@ -45,7 +48,7 @@ impl Trades {
     pub fn of_handlers(&self) -> impl Iterator<Item = (u64, u64, &Name)> {
         self.live.iter().filter_map(|(number, trade)| match trade.asker {
             Asker::Handler(handler, _) => Some((number, handler, &trade.own.id)),
-            Asker::Transfer { .. } => None,
+            Asker::Transfer { .. } | Asker::Thing { .. } => None,
         })
     }
 }

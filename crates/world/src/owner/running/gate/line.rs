@@ -12,7 +12,6 @@ use super::want::{Keeps, Need};
 use crate::load::pace::Pace;
 use crate::request::Job;
 use lanternfall_model::Micros;
-use lanternfall_model::protocol::Op;
 use std::collections::{BTreeMap, BTreeSet};
 
 pub enum Who {
@@ -194,8 +193,7 @@ impl Line {
     /// A draft has had the gate, and may have changed nothing. The writes that it has kept out go before the next draft, or
     /// they would wait for a whole line of readers. Each takes no time.
     pub fn hurry_writes_behind(&mut self, draft: u64) {
-        let is_write =
-            |place: &u64| matches!(&self.waiters[place].who, Who::Write(job) if !matches!(job.op, Op::Delete));
+        let is_write = |place: &u64| matches!(&self.waiters[place].who, Who::Write(job) if !job.op.is_removal());
         for place in Vec::from_iter(self.on(Shelf::Handler(draft)).filter(is_write)) {
             self.file(place, Some(Shelf::First));
         }

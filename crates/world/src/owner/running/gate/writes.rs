@@ -34,7 +34,7 @@ impl Asker<'_> {
 
 fn passes_start(op: &Op) -> PassesStart {
     match op {
-        Op::Delete => PassesStart::Always,
+        Op::Delete | Op::Pack(_) => PassesStart::Always,
         Op::Write(write) if !write.add.has_fields() => PassesStart::IfBroken,
         _ if op.supply().is_some_and(|supply| !supply.write.add.has_fields()) => PassesStart::IfBroken,
         _ => PassesStart::Never,
@@ -53,7 +53,7 @@ fn footprint_of(op: &Op) -> Option<Footprint> {
             }
             Some(used)
         }
-        Op::Delete => Some(Footprint::of(Part::Object, Mode::Changes)),
+        Op::Delete | Op::Pack(_) => Some(Footprint::of(Part::Object, Mode::Changes)),
         _ => None,
     }
 }
@@ -87,9 +87,9 @@ impl Owner {
 
     #[inline]
     pub(in crate::owner) fn is_write_kept_out(&self, job: &Job) -> bool {
-        (job.op.is_write() || matches!(job.op, Op::Delete))
+        (job.op.is_write() || job.op.is_removal())
             && self.keeper_of(&job.object, &job.op, job.callers()).is_some()
-            && !(matches!(job.op, Op::Delete) && self.has_runaway(&job.object))
+            && !(job.op.is_removal() && self.has_runaway(&job.object))
     }
 
     /// Of a request that need not wait: whether it is a write to an object that others hold.
@@ -121,7 +121,7 @@ impl Owner {
     }
 
     pub(in crate::owner) fn put_off_write(&mut self, mut job: Job, cx: &mut Context) {
-        if let (Op::Delete, Some(due_ms)) = (&job.op, &mut job.due_ms) {
+        if let (Op::Delete | Op::Pack(_), Some(due_ms)) = (&job.op, &mut job.due_ms) {
             *due_ms -= due_ms.saturating_sub(self.books.now_ms) / 2;
         }
         let (key, gate) = self.gate_at(&job.object).expect("it has found a holder or a sharer");
@@ -150,7 +150,7 @@ impl Owner {
             let least_ms = if self.books.start_timer(&job.object).is_some() { 0 } else { STALL_CHECK_MS };
             return Some(self.books.now_ms + patience_ms.saturating_sub((now - job.arrived) / MS).max(least_ms));
         }
-        let resent_ms = if matches!(job.op, Op::Delete) { 0 } else { self.callers.keys.awaited_until(&job.origin) };
+        let resent_ms = if job.op.is_removal() { 0 } else { self.callers.keys.awaited_until(&job.origin) };
         job.due_ms.map(|due_ms| due_ms.max(resent_ms))
     }
 

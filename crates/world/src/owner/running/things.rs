@@ -1,0 +1,101 @@
+//! The verdicts that place and pack things. Each is one log entry, with the trade, the creation or deletion, and the outcome.
+//!
+//! A thing goes on running while its owner's shard votes. If it has changed by then, its packing starts again.
+
+use crate::context::Context;
+use crate::fast_paths::FastPath;
+use crate::owner::Owner;
+use crate::request::Job;
+use lanternfall_model::items::creator_of;
+use lanternfall_model::limits::WORN_THINGS;
+use lanternfall_model::protocol::{Create, Op, Reply};
+use lanternfall_model::things::{Placement, SAVED, check_saved, own_item, script_of, with_saved};
+use lanternfall_model::{Code, Error, Items, Legs, Name, Packed, is_of_avatar, region_of};
+
+/// What a packing's verdict records beside its trade.
+struct Renaming {
+    /// The name that the receiver gets.
+    item: Packed,
+    minted: Items,
+    burned: Items,
+}
+
+impl Owner {
+    /// The object that a placing would make now, and its creator.
+    pub(in crate::owner) fn plan_thing(&self, id: &Name, placement: &Placement) -> Result<(Name, Create), Error> {
+        let properties = placement.properties.as_ref().expect("no item is held before it is described");
+        let script = Some(script_of(&placement.item, properties)?);
+        check_saved(properties)?;
+        self.check_free(id)?;
+        if is_of_avatar(id) && self.books.attachments.count_things(&region_of(id).into()) >= WORN_THINGS {
+            return Err(Code::Limit.because(format!("an avatar may wear {WORN_THINGS} things")));
+        }
+        let (maker, state) = (Name::from(creator_of(&placement.item)), with_saved(&placement.state, properties));
+        state.check_map("state")?;
+        self.check_creation(&maker, &self.kind_name(&maker, &script), &state, (0, 0))?;
+        Ok((maker, Create { script, state, ..Create::default() }))
+    }
+
+    /// The trade has its vote.
+    pub(super) fn conclude_thing(&mut self, number: u64, cx: &mut Context) {
+        let (job, _) = self.things_trade(number);
+        let (id, origin) = (job.object.clone(), job.origin.clone());
+        let outcome = match &job.op {
+            Op::PlaceThing(placement) => {
+                self.plan_thing(&id, placement).and_then(|plan| self.commit_placing(number, &id, plan, cx))
+            }
+            _ => self.check_packing(number).map(|renaming| self.commit_packing(number, &id, renaming, cx)),
+        };
+        match outcome {
+            Ok(reply) => self.answer_logged(origin, Ok(reply), cx),
+            Err(error) => {
+                let job = self.abort_things_trade(number, cx);
+                self.fail_thing(job, error, cx);
+            }
+        }
+    }
+
+    fn commit_placing(
+        &mut self,
+        number: u64,
+        id: &Name,
+        (maker, create): (Name, Create),
+        cx: &mut Context,
+    ) -> Result<Reply, Error> {
+        let kind = self.bound_kind(&maker, &self.kind_name(&maker, &create.script), cx);
+        let kind = kind.filter(|kind| !self.code.scripts.is_deleted(*kind));
+        let kind = kind.ok_or_else(|| Error::conflict_at(id, "has just lost its script, and was not placed"))?;
+        cx.link.witness.note_path(FastPath::PlacedThing);
+        self.create(id, kind, &create, None, cx);
+        self.commit_trade(number, cx);
+        Ok(Reply::Version(self.books.objects.get(id).expect("it has just been made").version))
+    }
+
+    /// Whether the receiver has been promised all that the thing is now, and no handler is in the way.
+    fn check_packing(&self, number: u64) -> Result<Renaming, Error> {
+        let (job, legs): (&Job, &Legs) = self.things_trade(number);
+        let (id, given) = (&job.object, &legs[0].give);
+        let has_changed = || Error::conflict_at(id, "has changed");
+        let object = self.books.objects.get(id).ok_or_else(|| crate::request::no_such_object(id))?;
+        let (old, new) = own_item(id, &object.items).zip(own_item(id, given)).ok_or_else(has_changed)?;
+        let properties = Packed::from_bytes(given.properties_of(new.as_bytes()).unwrap_or_default());
+        let (minted, burned) = match old == new {
+            true => (Items::NONE, Items::NONE),
+            false => (Items::unique(new, properties.clone()), object.items.minus(given)),
+        };
+        let is_as_promised = properties.field(SAVED) == object.state.field(SAVED)
+            && object.items.minus(&Items::of([(old, 1)])) == given.minus(&Items::of([(new, 1)]));
+        if !is_as_promised || self.is_write_kept_out(job) || self.has_too_many_sends(id) {
+            return Err(has_changed());
+        }
+        self.check_removable(id, Some(number), Some((&minted, &burned)))?;
+        Ok(Renaming { item: Packed::text(new), minted, burned })
+    }
+
+    fn commit_packing(&mut self, number: u64, id: &Name, renaming: Renaming, cx: &mut Context) -> Reply {
+        self.commit_supply(id, (&renaming.minted, &renaming.burned), Some(number), cx);
+        self.delete(id, cx);
+        cx.link.witness.note_path(FastPath::PackedThing);
+        Reply::Result { result: renaming.item, version: self.books.revision }
+    }
+}

@@ -1,0 +1,83 @@
+//! The trades that place and pack things. The thing's shard coordinates each, with the avatar as its one party.
+//!
+//! The entry with the verdict also makes or deletes the object (`running::things`), so exactly one of the two holds the item.
+//! Nothing is logged here before that entry. The verdict is kept and sent as a handler's is.
+
+use crate::Backing;
+use crate::context::Context;
+use crate::fast_paths::FastPath;
+use crate::owner::Owner;
+use crate::owner::trading::live::Asker;
+use crate::request::{Caller, Job};
+use lanternfall_model::items::creator_of;
+use lanternfall_model::presence::Warrant;
+use lanternfall_model::protocol::Op;
+use lanternfall_model::things::own_item;
+use lanternfall_model::{Code, Error, Items, Legs, Packed, Role};
+use std::sync::Arc;
+
+/// A packing starts again so often if its thing keeps changing.
+const LOST_RACES_MAX: u8 = 16;
+
+impl Owner {
+    pub(in crate::owner) fn begin_things_trade(&mut self, job: Job, legs: Legs, cx: &mut Context) {
+        let Caller::Client(holder, terms) = &job.caller else { unreachable!("scripts neither place nor pack") };
+        let is_placing = !job.op.is_removal();
+        let stay = terms.as_ref().and_then(|terms| terms.stay).filter(|_| is_placing);
+        let warrant = stay.map(|stay| Arc::new(Warrant { stay, regions: holder.regions.clone() }));
+        let backing = match holder.role {
+            Role::Game if is_placing => Backing::of_party(&legs[0].with),
+            _ => Backing::Transfer(holder.name.clone()),
+        };
+        let (id, deadline) = (job.object.clone(), self.deadline_of_trade(&job, cx.link.now));
+        let life = self.books.life_of(&id).unwrap_or_default();
+        let mut trade = self.new_trade((id, life), legs, Asker::Thing { job, deadline }, cx);
+        let prepare = &mut trade.parties.0[0].prepare;
+        prepare.wanted = true;
+        prepare.warrant = warrant;
+        prepare.backing = backing;
+        // No other trade can take a thing's own item, so that needs no reservation.
+        let own = Items::of(own_item(&trade.own.id, &trade.own.debit).map(|item| (item, 1)));
+        trade.own.debit = trade.own.debit.minus(&own).counts();
+        self.open_trade(trade, cx);
+    }
+
+    /// The request of a live trade, and its legs.
+    pub(in crate::owner) fn things_trade(&self, number: u64) -> (&Job, &Legs) {
+        let trade = &self.trades.live[&number];
+        let Asker::Thing { job, .. } = &trade.asker else { unreachable!("it is a thing's trade") };
+        (job, &trade.legs)
+    }
+
+    /// Gives back the trade's request.
+    pub(in crate::owner) fn abort_things_trade(&mut self, number: u64, cx: &mut Context) -> Job {
+        let trade = self.trades.abort(number, &mut cx.link).expect("the trade is live");
+        let Asker::Thing { job, .. } = trade.asker else { unreachable!("it is a thing's trade") };
+        job
+    }
+
+    /// The avatar's shard has described the item, and holds nothing yet. The request starts again, and can now find its script.
+    pub(super) fn place_with_properties(&mut self, number: u64, described: &Items, cx: &mut Context) {
+        let mut job = self.abort_things_trade(number, cx);
+        let Op::PlaceThing(placement) = &mut job.op else { unreachable!("the trade is a placing") };
+        let properties = described.properties_of(placement.item.as_bytes());
+        placement.properties = Some(properties.map_or(Packed::EMPTY_MAP, Packed::from_bytes));
+        let queue = self.schedule.queues.of_creator(&creator_of(&placement.item).into());
+        self.schedule.queues.push_request(queue, job, cx.link.now);
+    }
+
+    /// The request's trade has been aborted. A packing starts again if only a change of its thing was in the way.
+    pub(in crate::owner) fn fail_thing(&mut self, mut job: Job, mut error: Error, cx: &mut Context) {
+        if let (Code::Conflict | Code::Insufficient, Some(queue)) = (error.code, self.queue_of(&job.object))
+            && let Op::Pack(packing) = &mut job.op
+        {
+            packing.lost_races += 1;
+            if packing.lost_races <= LOST_RACES_MAX {
+                cx.link.witness.note_path(FastPath::PackingAgain);
+                return self.schedule.queues.push_request(queue, job, cx.link.now);
+            }
+            error = Error::conflict_at(&job.object, "keeps changing; try again, or suspend its maker first");
+        }
+        self.answer(job.origin, Err(error), Some(self.books.revision), cx);
+    }
+}

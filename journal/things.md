@@ -1,0 +1,36 @@
+# Things and creators' regions
+
+## The problem
+
+Any creator could build in any region and on any avatar. One attached 100,000 objects to a player, and they followed her after a suspension. A player could own
+items but no object, so a chair's maker could take it back, and it lost its colour when it was picked up.
+
+## Placing and packing
+
+Both are trades that the thing's shard coordinates. The entry with the verdict also makes or deletes the object, so no new effect, message or record is needed, and backups settle them as they settle any trade.
+
+| Question | Chosen | Not chosen |
+|---|---|---|
+| Whose verdict? | A handler's, which is answered as soon as it is saved | A transfer's. That waits for a third commit, and its stored outcome has no room for the item's new name. |
+| How does the shard learn the script? | The first `Prepare` gets `Describe`, as for any unique item. The request then starts again, and waits for its script as a creation does. | Reading the avatar costs its whole inventory. Trusting the client would let a game server choose the code. Waiting for the script with the item on hold would keep it from other trades. |
+| What if the thing changes during the vote? | The packing starts again, up to 16 times | Closing the object cannot be undone if the owner is full. Ignoring the change would lose an acknowledged write. |
+| Where is the owner kept? | In the id | A field would need a new format for rows, views and backups. |
+
+A script that changes `saved` in every round trip can so keep a packing out until its maker is suspended. Parking the thing's work for the length of the vote would end that, and is not built.
+
+The thing's own item is guarded in `can_exchange`, through which every trade, transfer and burn passes. A packing leaves that item out of its reservation, since nothing else can take it.
+
+Seeds 3, 7, … 199 placed 94 things, packed 61 and began 47 packings again. A planted mistake, which left the object behind when its item was renamed, was found by `things` in 11 of the first 25.
+
+Median waits over HTTP, from 60 rounds of one client on four shared cores, in a development build. CPU was not measured.
+
+| Kinds that the player has | Purchase with a mint | Place | Pack | Pack with a new `saved` |
+|---|---|---|---|---|
+| About 30 | 10.1 ms | 13.3 | 9.1 | 6.5 |
+| About 2,030 | 9.2 ms | 12.0 | 8.8 | 6.1 |
+
+## Creators' regions
+
+A creator's regions bound only where it makes objects, so `Principal::reach` hides them from the checks that were written for game servers.
+The first design spared tokens with no regions. That left every player open by default, so no creator's token attaches anything once the upgrade is finished.
+A suspension is not logged in a shard, so each stream filters by the node's list. A listing passes only a step's share of hidden objects at a time.
