@@ -72,6 +72,8 @@ game  | GET    | /objects/@:hall?max_age_ms=1&min_version=0 |
 game  | GET    | /objects/@:hall/stores                 |
 game  | GET    | /objects/@:hall/stores/notes?limit=1   |
 game  | GET    | /objects/@:hall/stores/notes?top=1     |
+game  | GET    | /objects/@:hall/stores/notes?top=1&skip=1 |
+game  | GET    | /objects/@:hall/stores/notes?ahead=7&key=z |
 game  | GET    | /objects/@:hall/stores/notes/a%2Fb%20%C3%A9 |
 game  | GET    | /objects/@:hall/owner?colour=red       |
 game  | POST   | /objects/@:hall/keys                   | {"keys": ["unused"]}
@@ -181,6 +183,17 @@ class TheLibrary(unittest.TestCase):
                 answers.append((status, json.dumps(steady(answer), sort_keys=True).replace(region, "@")))
             with self.subTest(row):
                 self.assertEqual(*answers)
+
+    def test_it_places_a_thing_and_packs_it(self) -> None:
+        operator, library = self.world.operator, self.game()
+        operator.create("tia")
+        item = operator.mend("tia", mint_unique={"name": "chair", "properties": {"script": "hall"}}).item
+        stay = operator.place("tia", "north-1")
+        assert stay
+        body = json.dumps({"avatar": "tia", "item": item, "region": "north-1", "stay": stay.number})
+        status, placed = library.ask("POST", "/things", body)
+        self.assertEqual((status, library.ask("GET", f"/objects/{placed['id']}")[1]["owner"]), (200, "tia"))
+        self.assertEqual(library.ask("POST", f"/objects/{placed['id']}/pack"), (200, {"item": item}))
 
     def test_a_key_means_what_it_does_over_http(self) -> None:
         file, hall = self.world.file_for("game", ["north-*"]), self.hall_in("north-keys")

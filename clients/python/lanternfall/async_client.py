@@ -29,12 +29,16 @@ from .values import (
     FrameResults,
     Items,
     LanternfallError,
+    Mended,
     Missed,
     Object,
     Offer,
     Reply,
     Stay,
+    StoreEntry,
+    Stores,
     Transfer,
+    UniqueMint,
     View,
 )
 
@@ -201,14 +205,48 @@ class AsyncClient:
         if_version: int | None = None,
         mint: Items | None = None,
         burn: Items | None = None,
+        stores: Stores | None = None,
+        state_version: int | None = None,
+        mint_unique: UniqueMint | None = None,
         stay: int | None = None,
         key: str | None = None,
     ) -> int:
         """Changes fields and returns the new version. Setting None removes a field. Only operators mint and burn."""
         body = _present(set=set, add=add, if_version=if_version, mint=mint, burn=burn, stay=stay)
-        return int(
-            (await self._change("PATCH", path_of("/v1/objects/{}", id), body, key, id, may_share=True))["version"]
-        )
+        body |= _present(stores=stores, state_version=state_version, mint_unique=mint_unique)
+        return int((await self._patch(id, body, key))["version"])
+
+    async def mend(
+        self,
+        id: str,
+        *,
+        set: Mapping[str, Any] | None = None,
+        add: Mapping[str, float] | None = None,
+        if_version: int | None = None,
+        mint: Items | None = None,
+        burn: Items | None = None,
+        stores: Stores | None = None,
+        state_version: int | None = None,
+        mint_unique: UniqueMint | None = None,
+        key: str | None = None,
+    ) -> Mended:
+        """The same write, which also returns the name of the unique item that it has minted."""
+        body = _present(set=set, add=add, if_version=if_version, mint=mint, burn=burn)
+        body |= _present(stores=stores, state_version=state_version, mint_unique=mint_unique)
+        answer = await self._patch(id, body, key)
+        return Mended(answer["version"], answer.get("item"))
+
+    def _patch(self, id: str, body: dict[str, Any], key: str | None) -> Awaitable[Any]:
+        return self._change("PATCH", path_of("/v1/objects/{}", id), body, key, id, may_share=True)
+
+    async def store_top(self, id: str, store: str, limit: int, *, skip: int | None = None) -> list[StoreEntry]:
+        """The keys of one of the object's stores with the highest numbers, but for the first `skip`."""
+        page = await self._read(path_of("/v1/objects/{}/stores/{}", id, store), top=limit, skip=skip)
+        return [StoreEntry.from_json(entry) for entry in page["entries"]]
+
+    async def store_ahead(self, id: str, store: str, score: float, *, key: str | None = None) -> int:
+        """Counts the store's numbers above `score`, and the equal ones that `store_top` lists before `key`."""
+        return int((await self._read(path_of("/v1/objects/{}/stores/{}", id, store), ahead=score, key=key))["ahead"])
 
     async def delete(self, id: str, *, key: str | None = None) -> None:
         await self._change("DELETE", path_of("/v1/objects/{}", id), None, key, id, may_share=True)
@@ -256,11 +294,12 @@ class AsyncClient:
     ) -> str:
         """Makes one of the avatar's unique items into a thing, and returns its id. With no region, it is worn."""
         body = _present(avatar=avatar, item=item, region=region, state=state, stay=stay)
-        return str((await self._change("POST", "/v1/things", body, key, region or avatar))["id"])
+        return str((await self._change("POST", "/v1/things", body, key, region or avatar, may_share=True))["id"])
 
     async def pack(self, id: str, *, stay: int | None = None, to: str | None = None, key: str | None = None) -> str:
         """Gives a thing's items to its owner, deletes it, and returns the name of its own item."""
-        answer = await self._change("POST", path_of("/v1/objects/{}/pack", id), _present(stay=stay, to=to), key, id)
+        path = path_of("/v1/objects/{}/pack", id)
+        answer = await self._change("POST", path, _present(stay=stay, to=to), key, id, may_share=True)
         return str(answer["item"])
 
     # `supply` shows where items came from and went. It is off because programs written for a release take each row's

@@ -2,7 +2,7 @@
 
 from collections.abc import Mapping
 from dataclasses import dataclass, field
-from typing import Any, Self
+from typing import Any, NotRequired, Self, TypedDict
 
 Items = Mapping[str, int]
 
@@ -99,6 +99,30 @@ class Reply(_Answer):
 
     result: Any
     version: int
+
+
+@dataclass(frozen=True)
+class Mended:
+    """An object's version after a write, and the unique item that the write has minted."""
+
+    version: int
+    item: str | None
+
+
+@dataclass(frozen=True)
+class StoreEntry(_Answer):
+    key: str
+    value: Any
+
+
+class UniqueMint(TypedDict):
+    # Of the item's kind, such as `wren/sword`.
+    name: str
+    properties: NotRequired[Mapping[str, Any]]
+
+
+# Values by their store and their key. None removes a key.
+Stores = Mapping[str, Mapping[str, Any]]
 
 
 @dataclass(frozen=True)

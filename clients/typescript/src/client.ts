@@ -24,11 +24,13 @@ import type {
   InStay,
   Items,
   Keyed,
+  Mended,
   NewObject,
   Positions,
   RegionUpdate,
   Reply,
   Stay,
+  StoreEntry,
   Transfer,
   Update,
   Value,
@@ -124,8 +126,25 @@ export class Client {
   }
 
   /** Changes fields, and returns the new version. */
-  async write(id: string, { key, ...write }: Write & Keyed): Promise<number> {
-    return this.versionAfter({ method: "PATCH", path: route`/objects/${id}`, body: encode(write), key, object: id });
+  async write(id: string, write: Write & Keyed): Promise<number> {
+    return (await this.mend(id, write)).version;
+  }
+
+  /** The same write, which also returns the name of the unique item that it has minted. */
+  async mend(id: string, { key, ...write }: Write & Keyed): Promise<Mended> {
+    return this.change({ method: "PATCH", path: route`/objects/${id}`, body: encode(write), key, object: id });
+  }
+
+  /** The keys of one of the object's stores with the highest numbers, but for the first `skip`. */
+  async storeTop(id: string, store: string, limit: number, query: { skip?: number } = {}): Promise<StoreEntry[]> {
+    const path = route`/objects/${id}/stores/${store}`;
+    return (await this.read<{ entries: StoreEntry[] }>(path, { ...query, top: limit })).entries;
+  }
+
+  /** Counts the store's numbers above `score`, and the equal ones that `storeTop` lists before `key`. */
+  async storeAhead(id: string, store: string, score: number, query: { key?: string } = {}): Promise<number> {
+    const path = route`/objects/${id}/stores/${store}`;
+    return (await this.read<{ ahead: number }>(path, { ...query, ahead: score })).ahead;
   }
 
   async delete(id: string, { key, ...unknown }: Keyed = {}): Promise<void> {

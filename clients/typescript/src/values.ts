@@ -39,6 +39,23 @@ export interface Write extends InStay {
   if_version?: number;
   mint?: Items;
   burn?: Items;
+  /** Values by their store and their key. Null removes a key. */
+  stores?: Readonly<Record<string, Fields>>;
+  /** A lower one than the script's runs `_upgrade` again. */
+  state_version?: number;
+  /** For operators. `name` is the item's kind, such as `wren/sword`. */
+  mint_unique?: { name: string; properties?: Fields };
+}
+
+/** An object's version after a write, and the unique item that the write has minted. */
+export interface Mended {
+  version: number;
+  item?: string;
+}
+
+export interface StoreEntry {
+  key: string;
+  value: Value;
 }
 
 export interface WorldEvent extends InStay {

@@ -73,6 +73,49 @@ const CASES = {
     );
   },
 
+  async "a write sets a field and keys of a store, and mints a unique item"({ ask }) {
+    await ask("create", ["w:bank"]);
+    const mint_unique = { name: "wren/sword", properties: { edge: 7 } };
+    const stores = { accounts: { ada: 40, bo: 2 } };
+    const { version, item } = await ask("mend", ["w:bank"], { set: { n: 1 }, stores, mint_unique });
+    const bank = await ask("get", ["w:bank"]);
+    assert.deepEqual([bank.state, bank.properties, bank.version], [{ n: 1 }, { [item]: { edge: 7 } }, version]);
+    const plain = await ask("mend", ["w:bank"], { stores: { accounts: { ada: null } }, state_version: 2 });
+    assert.deepEqual([plain.item ?? null, plain.version > version], [null, true]);
+    const [only, ...others] = await ask("store_top", ["w:bank", "accounts", 5]);
+    assert.deepEqual([only.key, only.value, others], ["bo", 2, []]);
+    await assert.rejects(ask("mend", ["w:bank"], { stores: { accounts: 5 } }), { code: "invalid" });
+  },
+
+  async "a store gives a score's rank and its neighbours"({ ask, world }) {
+    await world.create("r:board");
+    await world.write("r:board", { stores: { best: { a: 1e21, "b &+é": 2.5, c: 2.5, d: -1, e: "no number" } } });
+    const ahead = (score, options) => ask("store_ahead", ["r:board", "best", score], options);
+    const ranks = [await ahead(1e21), await ahead(2.5), await ahead(2.5, { key: "c" }), await ahead(-2)];
+    assert.deepEqual([...ranks, await ahead(2.5, { key: "b &+é" })], [0, 1, 2, 4, 1]);
+    const near = await ask("store_top", ["r:board", "best", 2], { skip: 1 });
+    assert.deepEqual(
+      near.map(({ key }) => key),
+      ["b &+é", "c"],
+    );
+  },
+
+  async "a game server places a player's chair, packs it, and has her wear it"({ as, world }) {
+    await world.create("tia");
+    const { item } = await world.mend("tia", { mint_unique: { name: "chair", properties: { script: "shop" } } });
+    const game = await as(await world.makeToken("game", "town", { regions: ["town-*"] }));
+    const { number: stay } = await world.place("tia", "town-1");
+    await assert.rejects(game("place_thing", ["tia", item], { region: "far", stay }), { code: "denied" });
+    await assert.rejects(game("place_thing", ["tia", "coins"], { region: "town-1", stay }), { code: "invalid" });
+    const id = await game("place_thing", ["tia", item], { region: "town-1", state: { x: 3 }, stay });
+    const chair = await game("get", [id]);
+    assert.deepEqual([chair.owner, chair.state, chair.items], ["tia", { x: 3 }, { [item]: 1 }]);
+    assert.equal((await game("send", [id, "echo"], { args: 1 })).result, 1);
+    assert.equal(await game("pack", [id]), item);
+    const worn = await game("place_thing", ["tia", item], { stay });
+    assert.deepEqual([worn.startsWith("tia:worn."), await game("pack", [worn], { stay })], [true, item]);
+  },
+
   async "an error after an effect says so"({ ask }) {
     await ask("create", ["e:shop"], { script: "shop" });
     await assert.rejects(ask("send", ["e:shop", "spill"]), { code: "timeout", had_effect: true });

@@ -1,9 +1,10 @@
 //! Makes the calls that it reads, one to a line, and prints each outcome. The clients' shared cases drive it.
 
+use lanternfall_client::model::mending::{Mend, entries_in};
 use lanternfall_client::model::presence::Placing;
-use lanternfall_client::model::protocol::{Key, Op};
+use lanternfall_client::model::protocol::{Key, Op, Supply, Write};
 use lanternfall_client::model::space::Frame;
-use lanternfall_client::model::{Error, Items, limits};
+use lanternfall_client::model::{Error, Items, limits, things};
 use lanternfall_client::{Call, Client, ClusterFile, Event, Following, RegionStream, RegionUpdate, Update};
 use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
@@ -56,7 +57,7 @@ impl Performer {
             "create" => json!(client.create(id, parsed(&options)).await?),
             "get" => {
                 let view = client.get(id).await?;
-                json!({ "state": view.state, "version": view.version, "items": view.items.counts(), "properties": view.items.properties() })
+                json!({ "state": view.state, "version": view.version, "items": view.items.counts(), "properties": view.items.properties(), "owner": things::owner_of(id) })
             }
             "write" => match key {
                 Some(key) => {
@@ -65,6 +66,35 @@ impl Performer {
                 }
                 None => json!(client.write(id, parsed(&options)).await?),
             },
+            "mend" => {
+                let [stores, state_version, mint_unique] =
+                    ["stores", "state_version", "mint_unique"].map(|name| options[name].clone());
+                let write = Write { set: parsed(&options["set"]), ..Write::default() };
+                let mend = Mend {
+                    supply: Supply { write, ..Supply::default() },
+                    entries: entries_in(&parsed(&stores))?,
+                    state_version: parsed(&state_version),
+                    mint_unique: parsed(&mint_unique),
+                    removes_script: false,
+                };
+                let (version, item) = client.mend(id, mend).await?;
+                json!({ "version": version, "item": item })
+            }
+            "place_thing" => {
+                let region = options["region"].as_str();
+                client.place_thing(id, text(1), region, parsed(&options["state"])).await?;
+                json!(things::thing_id(id, text(1), region)?)
+            }
+            "pack" => json!(client.pack(id, options["to"].as_str()).await?),
+            "store_top" => {
+                let skip = parsed::<Option<usize>>(&options["skip"]).unwrap_or(0);
+                let entries = client.store_top(id, text(1), parsed(&args[2]), skip).await?;
+                entries.iter().map(|(key, value)| json!({ "key": key, "value": value })).collect()
+            }
+            "store_ahead" => {
+                let key = key.as_ref().and_then(Value::as_str);
+                json!(client.store_ahead(id, text(1), parsed(&args[2]), key).await?)
+            }
             "delete" => client.delete(id).await.map(|_| Value::Null)?,
             "send" => {
                 let event = Event {

@@ -74,7 +74,7 @@ export const hasCode = (error, ...codes) => error instanceof ApiError && codes.i
  * A browser takes `.` and `..` for steps of the path, so it cannot ask for those.
  * @param {string} id
  */
-export const isId = (id) => id.length <= 128 && /^(?!\.\.?$)[\w.-]+(:[\w.-]+)?$/.test(id);
+export const isId = (id) => id.length <= 128 && /^(?!\.\.?$)[\w.-]+(:[\w.-]+(~[\w.-]+)?)?$/.test(id);
 
 /**
  * A template tag that keeps each value inside its own part of the URL.

@@ -1,6 +1,6 @@
-// An operator's page for suspending and resuming creators, and finding their objects.
+// An operator's page for suspending and resuming creators, and for finding and evicting their objects.
 
-import { change, EARLIER, get, holder, repeat, sleep, url } from "./api.js";
+import { change, EARLIER, get, hasCode, holder, repeat, sleep, url } from "./api.js";
 import { card, fill, form, h, input, note, objectLink, problem, table } from "./dom.js";
 
 /** @import { Holder } from "./api.js" */
@@ -8,6 +8,7 @@ import { card, fill, form, h, input, note, objectLink, problem, table } from "./
 const SEARCH_MS = 3000;
 const REFRESH_MS = 2000;
 const SHOWN_OBJECTS = 1000;
+const EVICTED_AT_ONCE = 50;
 
 /**
  * Whether any page of a listing passes `test`.
@@ -64,6 +65,48 @@ async function listObjects(name) {
 }
 
 /**
+ * One round of `lanternfall evict`. A delete fails while its object holds anything, so no item is lost.
+ * @param {string} region
+ * @param {string} creator
+ * @param {string} to
+ */
+async function evict(region, creator, to) {
+  const isEvictable = (/** @type {string} */ id) => id.startsWith(`${region}:`) && !id.includes("~");
+  const keeper = await get(url`/v1/objects/${to}`);
+  if (isEvictable(to) && keeper.creator === creator) throw new Error(`${to} would be evicted too. Name another.`);
+  let [evicted, left, after] = [0, 0, ""];
+  /** @param {string} id */
+  async function clear(id) {
+    const object = await get(url`/v1/objects/${id}`);
+    if (object.creator !== creator) return;
+    if (Object.keys(object.items).length > 0)
+      await change("POST", "/v1/transfers", { from: id, to, give: object.items });
+    await change("DELETE", url`/v1/objects/${id}`, "");
+    evicted += 1;
+  }
+  for (;;) {
+    /** @type {{ ids: string[] }} */
+    const { ids } = await get(url`/v1/regions/${region}/objects?limit=${EVICTED_AT_ONCE}&after=${after}`);
+    const outcomes = await Promise.allSettled(ids.filter(isEvictable).map(clear));
+    left += outcomes.filter((it) => it.status === "rejected" && !hasCode(it.reason, "not_found")).length;
+    if (ids.length < EVICTED_AT_ONCE) break;
+    after = ids[ids.length - 1];
+  }
+  const advice = left > 0 && `${left} could not be evicted. Suspend the creator, and try again.`;
+  return note(`Evicted ${evicted} objects of ${creator} from ${region}. `, advice);
+}
+
+function evictForm() {
+  const fields = [
+    input("Region to clear", "region", { required: true }),
+    input("Tenant", "creator", { required: true }),
+    input("Holder of the items", "who gets their items", { required: true }),
+  ];
+  const submit = () => evict(fields[0].value.trim(), fields[1].value.trim(), fields[2].value.trim());
+  return form(submit, ...fields, h("button", {}, "Evict"), note("This deletes the objects. Players' things stay."));
+}
+
+/**
  * @param {string} verb
  * @param {(name: string) => Promise<HTMLElement>} submit
  */
@@ -92,5 +135,5 @@ export function creatorsPage(signal) {
     nameForm("Resume", (name) => setSuspended(name, false)),
   ];
   const cards = [card("Suspensions", null, ...orders, list), card("Objects", null, nameForm("List", listObjects))];
-  return h("div", { class: "columns" }, ...cards);
+  return h("div", { class: "columns" }, ...cards, card("Eviction", null, evictForm()));
 }

@@ -116,6 +116,40 @@ function scriptForm(id) {
   return form(swap, script, init, h("button", { class: "quiet" }, "Change script"));
 }
 
+/** @param {string} id */
+function placeForm(id) {
+  const item = input("Item to place", "a unique item", { required: true });
+  const [region, state] = [input("Place in", "a region, or none to wear it"), input("First state", "state, as JSON")];
+  const [avatar, stay] = [input("Owner", "", { value: id }), input("Stay of the owner", "the avatar's stay")];
+  async function place() {
+    const body = bodyOf({ avatar, item, region }, { state, stay });
+    const { answer, isEarlier } = await change("POST", "/v1/things", body);
+    return note("Placed as ", objectLink(answer.id), ". ", isEarlier && EARLIER);
+  }
+  return form(place, item, region, state, holder().role === "game" && stay, h("button", { class: "quiet" }, "Place"));
+}
+
+/** @param {string} id */
+function packForm(id) {
+  const [to, stay] = [input("Pack for", "another holder than its owner"), input("Stay of the wearer", "its stay")];
+  async function pack() {
+    const { answer, isEarlier } = await change("POST", url`/v1/objects/${id}/pack`, bodyOf({ to }, { stay }));
+    return note(`Packed as ${answer.item}. `, isEarlier && EARLIER);
+  }
+  const field = holder().role === "game" ? id.includes(":worn.") && stay : to;
+  return form(pack, field, h("button", { class: "quiet" }, "Pack"));
+}
+
+/**
+ * An avatar's items can be placed, and a thing can be packed.
+ * @param {string} id
+ */
+function thingsCard(id) {
+  if (!["operator", "game"].includes(holder().role)) return null;
+  if (id.includes("~")) return card("Give it back to its owner", null, packForm(id));
+  return id.includes(":") ? null : card("Place a thing", null, placeForm(id));
+}
+
 /**
  * @param {HTMLElement} body
  * @param {WorldObject} object
@@ -178,7 +212,7 @@ function transfersCard(signal, id) {
 /** @param {string} id */
 function absenceCard(id) {
   const { role } = holder();
-  const canSpawn = role === "operator" || (role === "creator" && id.includes(":"));
+  const canSpawn = !id.includes("~") && (role === "operator" || (role === "creator" && id.includes(":")));
   const text = id.includes(":")
     ? "There is no such object."
     : "There is no such object. The region of this name is on the left.";
@@ -199,6 +233,7 @@ function inspect(signal, id, onLife) {
   const emits = h("ol", { class: "feed log" });
   // It outlives the object, since a handler that destroys it still has a result.
   const events = card("Send an event", null, eventForm(id), holder().role !== "creator" && withdrawForm(id), emits);
+  const things = thingsCard(id);
   /** @type {boolean | undefined} */
   let exists;
   let cards = new AbortController();
@@ -222,7 +257,8 @@ function inspect(signal, id, onLife) {
     exists = object !== null;
     cards.abort();
     cards = new AbortController();
-    if (!exists) return fill(page, absenceCard(id), Boolean(events.querySelector("output")?.hasChildNodes()) && events);
+    const answered = [events, things].filter((kept) => kept?.querySelector("output")?.hasChildNodes());
+    if (!exists) return fill(page, absenceCard(id), ...answered);
     if (holder().role === "login") return fill(page, card(id, null, body));
     const [life, owner] = [AbortSignal.any([signal, cards.signal]), h("span", { class: "note" })];
     pollOwner(life, id, owner);
@@ -232,8 +268,9 @@ function inspect(signal, id, onLife) {
     const log = role !== "game" && role !== "login" && (mayChange ? logCard(life, { object: id }) : hiddenLog);
     fill(
       page,
-      card(id, owner, body, mayChange && scriptForm(id)),
+      card(id, owner, body, mayChange && !object?.owner && scriptForm(id)),
       events,
+      things,
       storesCard(life, id),
       transfersCard(life, id),
       log,

@@ -1,7 +1,7 @@
 // The inspector's card of an object's stores. It is hidden while there are none.
 
 import { get, repeat, url } from "./api.js";
-import { card, count, fill, form, h, input, problem, table } from "./dom.js";
+import { card, count, fill, form, h, input, note, problem, table } from "./dom.js";
 
 /** @typedef {{ key: string, value: unknown }} Entry */
 
@@ -18,8 +18,10 @@ export function storesCard(signal, id) {
   const skip = input("Skip", "skip this many");
   const button = h("button", { class: "quiet" }, "Show");
   const controls = form(() => show().then(() => null), names, order, after, skip, button);
+  const [score, key] = [input("Score", "a score", { required: true }), input("Key of the score", "its key, for ties")];
+  const ranking = form(rank, score, key, h("button", { class: "quiet" }, "Rank"));
   const size = h("span", { class: "note" });
-  const whole = card("Stores", size, controls, rows);
+  const whole = card("Stores", size, controls, rows, ranking);
   whole.style.display = "none";
   let latest = 0;
 
@@ -35,6 +37,13 @@ export function storesCard(signal, id) {
     const cells = page.entries.map(({ key, value }) => [key, JSON.stringify(value)]);
     fill(size, `${count(page.count)} ${page.count === 1 ? "key" : "keys"}`);
     fill(rows, table(["Key", "Value"], cells, "No such entries."));
+  }
+
+  async function rank() {
+    const path = url`/v1/objects/${id}/stores/${names.value}?ahead=${score.value.trim()}`;
+    /** @type {{ ahead: number }} */
+    const { ahead } = await get(key.value ? path + url`&key=${key.value}` : path);
+    return note(`${ahead} ahead, so the rank is ${ahead + 1}.`);
   }
 
   async function refresh() {

@@ -20,4 +20,7 @@ inBrowser("an object's stores appear, by key and by score", async (page, go) => 
   await page.getByLabel("Skip").fill("2");
   await press(page, "Show");
   await see(page, "tbody tr:first-child", "<b>ada");
+  await page.getByLabel("Score", { exact: true }).fill("1.5");
+  await press(page, "Rank");
+  await see(page, ".note", "the rank is 3");
 });

@@ -25,6 +25,7 @@ mod mending;
 mod node_lists;
 mod node_name;
 pub mod objects;
+mod ranks;
 mod scripts;
 mod secret;
 mod status;
@@ -85,6 +86,8 @@ pub enum Command {
     Delete(With<objects::Delete>),
     /// Print the ids of a region's objects
     List(With<objects::List>),
+    /// Print a store's highest numbers, or a score's rank among them
+    Rank(With<ranks::Args>),
     /// Print an object's recent transfers, newest first
     Transfers(With<objects::Transfers>),
     /// Print an object's failed sends, timers and watches, or run them again
@@ -243,10 +246,20 @@ pub fn runtime() -> tokio::runtime::Runtime {
 }
 
 pub fn run(command: Command) -> ExitCode {
-    use Command::{Audit, Export, Get, List, Logs, Status, Top, Trace, Transfers, Watch};
+    use Command::{Audit, Export, Get, List, Logs, Rank, Status, Top, Trace, Transfers, Watch};
     if matches!(
         command,
-        Audit(_) | Export(_) | Get(_) | List(_) | Logs(_) | Status(_) | Top(_) | Trace(_) | Transfers(_) | Watch(_)
+        Audit(_)
+            | Export(_)
+            | Get(_)
+            | List(_)
+            | Logs(_)
+            | Rank(_)
+            | Status(_)
+            | Top(_)
+            | Trace(_)
+            | Transfers(_)
+            | Watch(_)
     ) {
         terminal::note_only_reads();
     }
@@ -256,6 +269,7 @@ pub fn run(command: Command) -> ExitCode {
         Command::SetScript(with) => with.change(|it| &it.target.once, objects::set_script),
         Command::Spawn(with) => with.change(|it| &it.target.once, objects::spawn),
         Command::Send(with) => with.change(|it| &it.target.once, objects::send),
+        Command::Rank(with) => with.run(ranks::run),
         Command::Get(with) => with.run(objects::get),
         Command::Watch(with) => with.run(objects::watch),
         Command::Write(with) => with.change(|it| &it.target.once, objects::write),
