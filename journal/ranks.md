@@ -15,3 +15,5 @@ Afterwards each leaves a note, and a replay without that note gets the old error
 
 On a board of a million, `top` charges 19 µs for a whole request that reads a random player's score, takes her rank and lists 11 neighbours. That was one run of
 `lanternfall bench workloads/leaderboard --variant rank --rate 2000`, in a development build on four shared cores, with every answer right.
+
+A mistake was planted in the count of a turn's own changes, and the story that compares ranks with a sorted list found it.

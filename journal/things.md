@@ -13,14 +13,26 @@ Both are trades that the thing's shard coordinates. The entry with the verdict a
 |---|---|---|
 | Whose verdict? | A handler's, which is answered as soon as it is saved | A transfer's. That waits for a third commit, and its stored outcome has no room for the item's new name. |
 | How does the shard learn the script? | The first `Prepare` gets `Describe`, as for any unique item. The request then starts again, and waits for its script as a creation does. | Reading the avatar costs its whole inventory. Trusting the client would let a game server choose the code. Waiting for the script with the item on hold would keep it from other trades. |
-| What if the thing changes during the vote? | The packing starts again, up to 16 times | Closing the object cannot be undone if the owner is full. Ignoring the change would lose an acknowledged write. |
+| What if the thing changes during the vote? | The packing starts again, with the thing sealed | Closing the object cannot be undone if the owner is full. Ignoring the change would lose an acknowledged write. |
 | Where is the owner kept? | In the id | A field would need a new format for rows, views and backups. |
 
-A script that changes `saved` in every round trip can so keep a packing out until its maker is suspended. Parking the thing's work for the length of the vote would end that, and is not built.
+The first build only tried again, 16 times, so a script that changed `saved` in every round trip kept its packing out for good.
+
+| Against a maker who resists | Verdict |
+|---|---|
+| Park the thing's events and timers, as a start does | Not built. Sleepers that wake, plain writes and incoming gifts do not pass that door. |
+| Rest the maker's whole queue | Not built. An owner whose shard is slow would delay all of that maker's other objects. |
+| Seal from the first try | Not chosen. A quiet thing needs no seal, and an unreachable owner would make its script fail for nothing. |
+| **Seal from the second try** | Three places refuse: the check of a new state, `can_exchange`, and the door of `world` calls. Each has a path for errors already. |
+
+A handler that is half done is waited for, as by a delete. A delete ends a holder that has turned it down a minute before, but a maker can queue holders of 59 s each. So for a thing, the minute counts from the first refusal by any holder.
+A vote can come between two slices of a long turn, so the verdict then waits for that turn's end.
 
 The thing's own item is guarded in `can_exchange`, through which every trade, transfer and burn passes. A packing leaves that item out of its reservation, since nothing else can take it.
 
 Seeds 3, 7, … 199 placed 94 things, packed 61 and began 47 packings again. A planted mistake, which left the object behind when its item was renamed, was found by `things` in 11 of the first 25.
+
+Stories found these planted mistakes: a seal that refuses nothing, a minute that never ends, a verdict that ignores a new `saved`, and a hidden attachment's view or emit in a stream.
 
 Median waits over HTTP, from 60 rounds of one client on four shared cores, in a development build. CPU was not measured.
 

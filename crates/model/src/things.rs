@@ -31,6 +31,9 @@ pub struct Packing {
     /// How often the thing has changed while its items were being handed over.
     #[serde(skip)]
     pub lost_races: u8,
+    /// The thing's handlers have kept packings out for too long, so this one does not wait for them.
+    #[serde(skip)]
+    pub ends_handlers: bool,
 }
 
 #[inline]
@@ -128,7 +131,7 @@ impl Placement {
 
 impl Packing {
     pub fn request(to: Option<Name>) -> Op {
-        Op::Pack(Box::new(Packing { to, lost_races: 0 }))
+        Op::Pack(Box::new(Packing { to, ..Packing::default() }))
     }
 
     /// Who gets the thing's items.

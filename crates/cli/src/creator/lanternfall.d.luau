@@ -23,7 +23,7 @@ export type Leg = { with: string, give: Items?, take: Items? }
 export type Trade = { with: string?, give: Items?, take: Items?, [number]: Leg }
 
 --- Another object, as it was at most `age_ms` ago.
-export type View = { id: string, creator: string, state: State, version: number, age_ms: number }
+export type View = { id: string, creator: string, owner: string?, state: State, version: number, age_ms: number }
 
 --- Who made an item, and what it was minted with. A counted item's `properties` are empty.
 export type Item = { creator: string, properties: State }
@@ -152,9 +152,7 @@ declare sim: {
     store: (id: string, name: string) -> { [string]: any },
     write: (id: string, change: Change & { mint: Items?, burn: Items? }) -> number,
     transfer: (transfer: { from: string, to: string, give: Items?, take: Items? }) -> (),
-    --- Places one of the avatar's unique items, and returns the thing's id. With no region, it is worn.
     place_thing: (avatar: string, item: string, region: string?) -> string,
-    --- Gives a thing back to its owner, and returns its item's name.
     pack: (id: string) -> string,
     withdraw: (id: string, avatar: string) -> boolean,
     frame: (region: string, positions: { [string]: vector }) -> (),

@@ -84,3 +84,47 @@ fn a_public_store_shows_other_creators_no_private_key_or_field() {
         assert_eq!(read("")["stores"], json!([{ "name": "open", "count": all.len() }]));
     }
 }
+
+#[test]
+fn a_handler_that_has_paid_for_a_rank_ends_once_with_that_rank_after_its_owner_is_killed() {
+    const VAULT: &str = r#"local best = world.store("best")
+    return {
+        dawdle = function() world.sleep(2000) end,
+        reward = function(_, event)
+            local rank = best:ahead(best:get("a"), "a") + 1
+            local below = #best:top(5, 1)
+            world.trade({ with = event.avatar, give = { apple = rank } })
+            world.call(event.args, "dawdle", nil, { timeout_ms = 50000 })
+            return { rank, below }
+        end,
+    }"#;
+    let mut cluster = world::start();
+    cluster.ok(1, "PUT", "/v1/scripts/vault", VAULT);
+    let board = format!("{}:board", world::names_away_from(&cluster, 1).next().unwrap());
+    let owner = cluster.owner(1, &board);
+    let slow = format!("{}:slow", world::names_away_from(&cluster, owner).next().unwrap());
+    for id in [&board, &slow] {
+        cluster.ok(1, "PUT", &format!("/v1/objects/{id}"), json!({ "script": "vault", "items": { "apple": 100 } }));
+    }
+    cluster.ok(1, "PUT", "/v1/objects/ada", "{}");
+    let scores = json!({ "stores": { "best": { "a": 1, "b": 2, "c": 3 } } });
+    cluster.ok(1, "PATCH", &format!("/v1/objects/{board}"), scores);
+    let apples = |cluster: &Cluster| cluster.ok(1, "GET", "/v1/objects/ada", "")["items"]["apple"].as_u64();
+    let (visitor, line) =
+        (Visitor::operator(&cluster, 1).keyed("reward"), format!("POST /v1/objects/{board}/events/reward"));
+    let reward = std::thread::spawn(move || {
+        let event = json!({ "avatar": "ada", "args": slow });
+        wait_for("an outcome", || Some(visitor.send(&line, &event)).filter(|it| it.status < 500)).ok()
+    });
+    wait_for("the payment", || apples(&cluster));
+    cluster.kill(owner);
+    assert_eq!((&reward.join().unwrap()["result"], apples(&cluster)), (&json!([3, 2]), Some(3)));
+
+    let rank = |options: &[&str]| {
+        let mut command = crate::cluster::lanternfall();
+        command.args(["rank", &board, "best"]).args(options).arg("--cluster").arg(cluster.path());
+        succeed(command)
+    };
+    assert_eq!(rank(&["--top", "1", "--skip", "1"]), json!({ "entries": [{ "key": "b", "value": 2 }] }));
+    assert_eq!([rank(&["--ahead", "-1"]), rank(&["--ahead", "2", "--key", "c"])].map(|it| it["ahead"].clone()), [3, 2]);
+}

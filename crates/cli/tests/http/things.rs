@@ -1,10 +1,12 @@
 //! Things, creators' regions and `evict`, on real processes.
 
+use crate::archive::{archive_once, audit};
 use crate::backup::{command, succeed};
-use crate::cluster::{Cluster, lanternfall, wait_for};
+use crate::cluster::{Cluster, lanternfall, refusal, wait_for};
 use crate::world::{self, Visitor};
 use serde_json::{Value, json};
 use std::process::Command;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 const CHAIR: &str = include_str!("../../../sim/tests/stories/things.luau");
 
@@ -65,11 +67,106 @@ fn a_chair_is_placed_painted_and_packed_and_goes_with_an_erased_player() {
 }
 
 #[test]
-fn players_place_and_pack_under_keys_while_an_owner_is_killed_and_each_backup_has_each_chair_once() {
-    const PLAYERS: usize = 12;
+fn a_painted_chair_is_sold_through_the_market_and_the_archive_shows_its_way() {
+    let (cluster, dir) = (world::start(), tempfile::tempdir().unwrap());
+    cluster.ok(1, "PUT", "/v1/scripts/furniture?creator=wren", include_str!("../../../../examples/furniture.luau"));
+    cluster.ok(1, "PUT", "/v1/scripts/market", include_str!("../../../../examples/market.luau"));
+    let players = ["ada", "bo"].map(|id| json!({ "id": id, "items": { "coins": 50 } }));
+    let shop = json!({ "id": "wren-1:shop", "script": "furniture", "creator": "wren" });
+    load(&cluster, players.into_iter().chain([shop, json!({ "id": "bazaar:lots", "script": "market" })]));
+    let send = |id: &str, name: &str, avatar: &str, args: Value, give: Value| {
+        let event = json!({ "avatar": avatar, "args": args, "offer": { "give": give } });
+        cluster.ok(1, "POST", &format!("/v1/objects/{id}/events/{name}"), event)["result"].take()
+    };
+    let place = |avatar: &str, item: &Value, region: &str| {
+        let placed = cluster.ok(2, "POST", "/v1/things", json!({ "avatar": avatar, "item": item, "region": region }));
+        placed["id"].as_str().unwrap().to_owned()
+    };
+    let chair = send("wren-1:shop", "buy", "ada", Value::Null, json!({ "coins": 10 }));
+    let first = place("ada", &chair, "plaza");
+    ["sit", "paint"].iter().for_each(|name| _ = send(&first, name, "ada", json!("red"), json!({})));
+    let red = cluster.ok(3, "POST", &format!("/v1/objects/{first}/pack"), "")["item"].take();
+    let lot =
+        send("bazaar:lots", "list", "ada", json!({ "item": red, "price": 30 }), json!({ red.as_str().unwrap(): 1 }));
+    send("bazaar:lots", "buy", "bo", lot, json!({ "coins": 30 }));
+    let second = place("bo", &red, &world::names_away_from(&cluster, cluster.owner(1, &first)).next().unwrap());
+    let view = get(&cluster, 1, &second);
+    assert_eq!((&view["owner"], &view["state"]), (&json!("bo"), &json!({ "saved": { "colour": "red" } })));
+
+    archive_once(&cluster, dir.path(), &[]);
+    let rows = audit(dir.path(), &["--item", chair.as_str().unwrap()]);
+    let is_chair = |item: &String| item.starts_with(chair.as_str().unwrap());
+    let count =
+        |row: &Value, side: &str| row[side].as_object().unwrap().keys().filter(|it| is_chair(it)).count() as i64;
+    for (id, kept) in [("wren-1:shop", 0), ("ada", 0), (&first, 0), ("bazaar:lots", 0), ("bo", 0), (&second, 1)] {
+        let own = Vec::from_iter(rows.iter().filter(|row| row["id"] == id));
+        let balance: i64 = own.iter().map(|row| count(row, "got") - count(row, "gave")).sum();
+        assert_eq!((own.is_empty(), balance), (false, kept), "{id} in {rows:#?}");
+    }
+}
+
+#[test]
+fn an_erasure_finds_things_that_were_placed_after_the_backup_and_so_does_a_restore() {
+    let (old, dir) = (world::start(), tempfile::tempdir().unwrap());
+    load(&old, [json!({ "id": "ada" })].into_iter());
+    let place = |region: &str| {
+        let body = json!({ "avatar": "ada", "item": buy_chair(&old, "ada"), "region": region });
+        old.ok(1, "POST", "/v1/things", body)["id"].as_str().unwrap().to_owned()
+    };
+    let earlier = place("plaza");
+    archive_once(&old, dir.path(), &[]);
+    let things = [earlier, place("patio")];
+    succeed(run(&old, &["erase", "ada", "--from", dir.path().to_str().unwrap()]));
+    let new = Cluster::start(4);
+    succeed(command("restore", &new, dir.path()));
+    for cluster in [&old, &new] {
+        let status = |id| Visitor::operator(cluster, 1).send(&format!("GET /v1/objects/{id}"), "").status;
+        assert_eq!((things.each_ref().map(status), &get(cluster, 1, "ada")["items"]), ([404; 2], &json!({})));
+    }
+}
+
+#[test]
+fn an_erasure_says_so_if_the_history_no_longer_goes_back_to_its_backup() {
+    let cluster = world::start();
+    load(&cluster, [json!({ "id": "ada" }), json!({ "id": "bank", "items": { "coins": 1_000 } })].into_iter());
+    let file = cluster.dir().join("world.jsonl");
+    succeed(command("backup", &cluster, &file));
+    let body = json!({ "avatar": "ada", "item": buy_chair(&cluster, "ada"), "region": "plaza" });
+    let id = cluster.ok(1, "POST", "/v1/things", body)["id"].as_str().unwrap().to_owned();
+    let body = json!({ "from": "bank", "to": "ada", "give": { "coins": 1 } });
+    (0..1_000).for_each(|_| _ = cluster.ok(1, "POST", "/v1/transfers", &body));
+    let erase = || run(&cluster, &["erase", "ada", "--from", file.to_str().unwrap()]);
+    assert!(refusal(&mut erase()).contains("with a newer one"));
+    succeed(command("backup", &cluster, &file));
+    succeed(erase());
+    assert_eq!(Visitor::operator(&cluster, 1).send(&format!("GET /v1/objects/{id}"), "").status, 404);
+}
+
+#[test]
+fn a_stranger_dresses_no_player_and_a_suspended_creators_attachments_leave_the_stream() {
+    let cluster = world::start();
+    load(&cluster, [json!({ "id": "ada" }), json!({ "id": "ada:worn.old", "creator": "rook" })].into_iter());
+    let rook = Visitor::holding(&cluster, 2, &world::token(&cluster, "creator", "rook"));
+    rook.send("POST /v1/objects", String::from_iter((0..100).map(|n| format!("{{\"id\": \"ada:worn.{n}\"}}\n"))));
+    assert_eq!(cluster.ok(1, "GET", "/v1/regions/ada/objects", "")["ids"], json!(["ada", "ada:worn.old"]));
+    cluster.ok(1, "PUT", "/v1/avatars/ada/region", json!({ "region": "north" }));
+    let mut stream = Visitor::operator(&cluster, 3).watch("/v1/regions/north/watch");
+    stream.names_until(|data| data["id"] == "ada:worn.old");
+    for (suspended, news) in [(true, "delete"), (false, "spawn")] {
+        cluster.ok(1, "PUT", "/v1/creators/rook", json!({ "suspended": suspended }));
+        assert_eq!(stream.names_until(|data| data["id"] == "ada:worn.old").last().unwrap(), news);
+    }
+}
+
+#[test]
+fn players_place_and_pack_under_keys_while_owners_are_paused_and_killed_and_each_backup_has_each_chair_once() {
+    const PLAYERS: usize = 50;
+    const CHAIRS_EACH: usize = 4;
+    const ROUNDS: usize = 4;
     let mut cluster = world::start();
     load(&cluster, (0..PLAYERS).map(|n| json!({ "id": format!("p{n}"), "items": { "coins": 100 } })));
-    let chairs = Vec::from_iter((0..PLAYERS).map(|n| buy_chair(&cluster, &format!("p{n}"))));
+    let chairs =
+        Vec::from_iter((0..PLAYERS * CHAIRS_EACH).map(|n| buy_chair(&cluster, &format!("p{}", n / CHAIRS_EACH))));
     let assert_whole = |cluster: &Cluster| {
         let file = cluster.dir().join("world.jsonl");
         succeed(command("backup", cluster, &file));
@@ -84,32 +181,46 @@ fn players_place_and_pack_under_keys_while_an_owner_is_killed_and_each_backup_ha
     };
     let coins = assert_whole(&cluster);
     let visitors = Vec::from_iter((0..PLAYERS).map(|_| Visitor::operator(&cluster, 1)));
+    let packed = AtomicUsize::new(0);
     std::thread::scope(|scope| {
-        for (player, (visitor, chair)) in visitors.into_iter().zip(&chairs).enumerate() {
+        for (player, (visitor, chairs)) in visitors.into_iter().zip(chairs.chunks(CHAIRS_EACH)).enumerate() {
+            let packed = &packed;
             scope.spawn(move || {
-                let (avatar, mut item, mut count) = (format!("p{player}"), json!(chair), 0);
+                let (avatar, mut count) = (format!("p{player}"), 0);
+                let mut items = Vec::from_iter(chairs.iter().map(|chair| json!(chair)));
                 let mut ask = |line: &str, body: Value| {
                     let keyed = visitor.keyed(&format!("{avatar}-{count}"));
                     count += 1;
                     wait_for("an outcome", || Some(keyed.send(line, &body)).filter(|it| it.status < 500)).ok()
                 };
-                for round in 0..25 {
-                    let body = json!({ "avatar": avatar, "item": item, "region": format!("plot-{round}") });
-                    let id = ask("POST /v1/things", body)["id"].as_str().unwrap().to_owned();
-                    ask("POST /v1/transfers", json!({ "from": avatar, "to": id, "give": { "coins": 1 } }));
-                    ask(&format!("POST /v1/objects/{id}/events/save"), json!({ "args": round }));
-                    item = ask(&format!("POST /v1/objects/{id}/pack"), json!({}))["item"].take();
+                for round in 0..ROUNDS {
+                    for item in &mut items {
+                        let body =
+                            json!({ "avatar": avatar, "item": item, "region": format!("plot-{player}-{round}") });
+                        let id = ask("POST /v1/things", body)["id"].as_str().unwrap().to_owned();
+                        ask("POST /v1/transfers", json!({ "from": avatar, "to": id, "give": { "coins": 1 } }));
+                        ask(&format!("POST /v1/objects/{id}/events/save"), json!({ "args": round }));
+                        *item = ask(&format!("POST /v1/objects/{id}/pack"), json!({}))["item"].take();
+                        packed.fetch_add(1, Relaxed);
+                    }
                 }
             });
         }
-        std::thread::sleep(std::time::Duration::from_millis(100));
+        let after = |count| wait_for("more packings", || (packed.load(Relaxed) >= count).then_some(()));
+        for (node, count) in [(3, 20), (4, 200)] {
+            after(count);
+            cluster.pause(node);
+            assert_eq!(assert_whole(&cluster), coins);
+            cluster.resume(node);
+        }
+        after(400);
         cluster.kill(5);
         (0..3).for_each(|_| assert_eq!(assert_whole(&cluster), coins));
     });
     assert_eq!(assert_whole(&cluster), coins);
     for player in (0..PLAYERS).map(|n| get(&cluster, 1, &format!("p{n}"))) {
         let saved = Vec::from_iter(player["properties"].as_object().unwrap().values().map(|it| &it["saved"]));
-        assert_eq!((&player["items"]["coins"], saved), (&json!(100), vec![&json!(24)]));
+        assert_eq!((&player["items"]["coins"], saved), (&json!(100), vec![&json!(ROUNDS - 1); CHAIRS_EACH]));
     }
 }
 
@@ -179,6 +290,15 @@ fn a_creators_token_builds_only_in_its_regions_singly_and_in_a_load() {
     wren.send("POST /v1/objects", starts.map(|start| json!({ "id": format!("{start}b") }).to_string()).join("\n"));
     assert_eq!(starts.map(|start| wren.send(&format!("GET /v1/objects/{start}b"), "").status), [200, 404, 404]);
     let rook = Visitor::holding(&cluster, 2, &world::token(&cluster, "creator", "rook"));
+    cluster.ok(1, "PUT", "/v1/objects/north-1:old", json!({ "creator": "wren" }));
+    for (line, body) in [
+        ("GET /v1/objects/ann", ""),
+        ("GET /v1/objects/north-1:old", ""),
+        ("PATCH /v1/objects/north-1:old", r#"{"set": {"x": 1}}"#),
+        ("DELETE /v1/objects/north-1:old", ""),
+    ] {
+        assert_eq!(wren.send(line, body).status, 200, "{line}");
+    }
     assert_eq!(rook.send("PUT /v1/objects/ann:worn.junk", "{}").failure(), (403, "denied"));
 }
 
@@ -205,4 +325,22 @@ fn an_eviction_keeps_every_coin_through_a_kill() {
     assert_eq!(left["ids"], json!(["plot:o1200", "plot:o1201", "plot:o1202"]));
     get(&cluster, node, "other:a");
     assert_eq!(succeed(evict(&cluster, "vault"))["evicted"], 0);
+}
+
+#[test]
+fn an_eviction_gives_up_on_a_creator_who_keeps_minting_until_she_is_suspended() {
+    // It always has items again by the time that its delete comes.
+    const WEED: &str = "return {
+        _init = function(self) world.send(self.id, 'grow') end,
+        grow = function(self) world.mint('seed', { count = 1 }); world.send(self.id, 'grow') end,
+    }";
+    let cluster = world::start();
+    cluster.ok(1, "PUT", "/v1/scripts/weed?creator=wren", WEED);
+    let first = json!({ "id": "plot:weed", "creator": "wren", "script": "weed" });
+    load(&cluster, [first, json!({ "id": "vault" })].into_iter());
+    let evict = || run(&cluster, &["evict", "plot", "--creator", "wren", "--to", "vault"]);
+    assert!(refusal(&mut evict()).contains("lanternfall creator suspend wren"));
+    cluster.ok(1, "PUT", "/v1/creators/wren", json!({ "suspended": true }));
+    succeed(evict());
+    assert_eq!(cluster.ok(1, "GET", "/v1/regions/plot/objects", "")["ids"], json!([]));
 }

@@ -1,13 +1,14 @@
 //! Things, which players own, and the regions in which creators may build.
 
 use crate::restore::{back_up, restored};
-use crate::world::{World, seeds, world};
+use crate::world::{World, seeds, world, world_of};
 use lanternfall_client::Call;
 use lanternfall_client::session::{Event, RegionUpdate};
 use lanternfall_model::items::is_named_by;
 use lanternfall_model::presence::{Placing, Regions};
 use lanternfall_model::protocol::{Admin, Create, Key, Op, Reply, Supply, Transfer, Write};
 use lanternfall_model::things::{Packing, Placement, thing_id};
+use lanternfall_model::tokens::{TokenHolder, TokenRequest, TokenRole};
 use lanternfall_model::{Code, Items, MAP_OBJECT, MS, Name, Offer, Packed, Principal, Role, SECOND};
 use lanternfall_sim::Cluster;
 use lanternfall_sim::cluster::{ClientIndex, Crash, Setup, create_op, event_op};
@@ -211,8 +212,10 @@ fn a_game_server_places_only_its_own_avatars_items_in_its_own_regions() {
 
 #[test]
 fn a_packing_loses_no_change_that_comes_before_its_verdict() {
-    for handler in ["save", "save_slowly"] {
-        let cluster = &mut town();
+    for handler in ["save", "save_slowly", "save_after_spinning"] {
+        // A long turn then takes many steps, and the vote comes between two.
+        let cluster = &mut world_of(Setup { step_gap: 5 * MS, ..Setup::new(5, 1) });
+        furnish(cluster);
         let (avatar, region) = (cluster.object_on(3, "far", &[]), cluster.id_on(1, "plot"));
         let item = buy(cluster, &avatar, json!(null));
         let id = place(cluster, &avatar, &item, Some(&region)).unwrap();
@@ -224,6 +227,71 @@ fn a_packing_loses_no_change_that_comes_before_its_verdict() {
         let item = cluster.wait_for_result(packing).unwrap();
         assert_eq!(json!(cluster.get(&avatar).unwrap())["properties"][item.as_str().unwrap()]["saved"], "blue");
     }
+}
+
+/// The thing's owner is far away, so the trick is played many times during each vote.
+fn resisting(trick: &str) -> (Cluster, Name, Name) {
+    let mut cluster = town();
+    let nodes = Vec::from_iter((1..=5).filter(|node| cluster.owner_of(SHOP) != Some(*node)));
+    let (avatar, region) = (cluster.object_on(nodes[0], "far", &[]), cluster.id_on(nodes[1], "plot"));
+    let item = buy(&mut cluster, &avatar, json!(null));
+    let id = place(&mut cluster, &avatar, &item, Some(&region)).unwrap();
+    raise(&mut cluster, &id, "resist", json!(trick)).unwrap();
+    cluster.network.slow(&[nodes[1]], &[nodes[0]], 40 * MS);
+    cluster.run_for(200 * MS);
+    (cluster, avatar, id)
+}
+
+#[test]
+fn a_thing_that_never_rests_is_packed_by_one_request() {
+    for trick in ["saves", "mints", "gets_gifts", "holds", "spins", "wakes"] {
+        let (mut cluster, avatar, id) = resisting(trick);
+        let seen = cluster.get(&id).unwrap();
+        let item = pack(&mut cluster, &id).unwrap_or_else(|code| panic!("{trick}: {code:?}"));
+        let held = cluster.get(&avatar).unwrap();
+        let had = (seen.state.to_json()["saved"].as_u64(), seen.items.count(b"wren/dust"));
+        let has = (json!(held)["properties"][&item]["saved"].as_u64(), held.items.count(b"wren/dust"));
+        assert!(had > (None, 0) && has > had, "{trick}: {had:?}, and then {has:?}");
+        assert_eq!(raise(&mut cluster, &id, "save", json!(0)), Err(Code::NotFound));
+    }
+}
+
+#[test]
+fn handlers_that_hold_a_thing_in_turn_keep_its_packing_out_for_a_minute_at_most() {
+    let (mut cluster, avatar, id) = resisting("holds_long");
+    assert_eq!(pack(&mut cluster, &id), Err(Code::Conflict));
+    cluster.run_for(60 * SECOND);
+    let item = pack(&mut cluster, &id).unwrap();
+    assert!(json!(cluster.get(&avatar).unwrap())["properties"][&item]["saved"].as_u64() > Some(1));
+}
+
+#[test]
+fn a_thing_runs_on_after_a_packing_that_had_sealed_it_has_failed() {
+    let (mut cluster, avatar, id) = resisting("saves");
+    let packing = cluster.submit(0, Call::new(&*id, Packing::request(None)).timeout_ms(1_000));
+    let is_sealed = |round: u64| {
+        let outcome = cluster.call_as_another(&id, setting(json!({ "saved": 1_000 * round })));
+        outcome.is_err_and(|error| error.code == Code::Refused)
+    };
+    assert!((1..100).any(is_sealed));
+    let [near, far] = [&id, &avatar].map(|id| cluster.owner_of(id).unwrap());
+    cluster.network.cut(&[near], &[far]);
+    assert!(cluster.wait(packing).is_err());
+    cluster.run_for(500 * MS);
+    cluster.call(&id, setting(json!({ "saved": 0 }))).unwrap();
+    cluster.run_for(100 * MS);
+    assert!(cluster.field(&id, "saved").as_u64() > Some(5));
+}
+
+#[test]
+fn scripts_see_a_things_owner_also_after_a_wait() {
+    let cluster = &mut town();
+    let item = buy(cluster, "ada", json!(null));
+    let id = place(cluster, "ada", &item, Some("plaza")).unwrap();
+    assert_eq!(raise(cluster, SHOP, "ask_whose", json!(id)), Ok(json!("ada")));
+    assert_eq!(raise(cluster, &id, "ask_whose", json!(SHOP)), Ok(json!(null)));
+    raise(cluster, &id, "report", json!(SHOP)).unwrap();
+    assert_eq!(cluster.field(&id, "ada"), "reported");
 }
 
 #[test]
@@ -312,10 +380,36 @@ fn a_suspended_creators_attachments_leave_the_streams_until_she_is_resumed() {
 }
 
 #[test]
+fn a_handler_that_ends_after_the_suspension_sends_no_emit_from_a_hidden_attachment() {
+    let cluster = &mut town();
+    make_for_wren(cluster, "ada:worn.junk");
+    enter(cluster, "ada", "north");
+    let server = client(cluster, Role::Game, "north", Some("north"));
+    cluster.follow_region(server, 1, "north");
+    cluster.run_for(SECOND);
+    for is_banned in [false, true] {
+        let shout = cluster.begin_event("ada:worn.junk", "shout", json!(null));
+        cluster.run_for(100 * MS);
+        suspend_wren(cluster, is_banned);
+        cluster.wait(shout).unwrap();
+        cluster.run_for(SECOND);
+        let is_emit = |event: &Event| matches!(event, Event::Region { update: Ok(RegionUpdate::Emit { .. }), .. });
+        assert_eq!(cluster.followed(server).iter().filter(|it| is_emit(&it.1)).count(), 1);
+    }
+}
+
+#[test]
 fn until_an_upgrade_is_finished_creators_attach_and_nothing_is_placed() {
     let cluster = &mut Cluster::ready(Setup { formats: OLDER, ..Setup::new(5, 1) });
     furnish(cluster);
     let (item, wren) = (buy(cluster, "ada", json!(null)), client(cluster, Role::Creator, "wren", None));
     assert_eq!(place(cluster, "ada", &item, None), Err(Code::Refused));
     ask(cluster, wren, Call::new("ada:worn.hud", create_op(None, json!({}), &[]))).unwrap();
+    // A node of 0.3.0 would take a creator's regions for a game server's, so the gateway asks this first.
+    let allowed = [Regions::UNSCOPED, Regions::of(["wren-*"]).unwrap()].map(|regions| {
+        let holder = TokenHolder { role: TokenRole::Creator, name: "wren".into(), regions };
+        let making = Admin::Tokens(TokenRequest::Make { holder, asker: None, signer: 0 });
+        Op::Admin(Box::new(making)).check_format(cluster.map().format).map_err(|error| error.code)
+    });
+    assert_eq!(allowed, [Ok(()), Err(Code::Refused)]);
 }

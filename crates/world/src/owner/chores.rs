@@ -111,6 +111,7 @@ impl Owner {
         self.remind_senders(cx);
         self.callers.shortcuts.expire(cx.link.now);
         self.regions.expire(cx.link.now);
+        self.trades.seals.expire(self.books.now_ms);
         self.expire_keys(cx);
         self.find_applied_versions();
         if self.has_untidy_code(cx) {

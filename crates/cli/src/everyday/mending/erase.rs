@@ -16,7 +16,7 @@ use lanternfall_model::deliveries::FailedOp;
 use lanternfall_model::limits::LIST_PAGE;
 use lanternfall_model::mending::Mend;
 use lanternfall_model::presence::{Placing, check_bare};
-use lanternfall_model::protocol::{Create, Op, Reply, Supply, Write};
+use lanternfall_model::protocol::{Create, Op, RecentTransfers, Reply, Supply, Write};
 use lanternfall_model::things::{Packing, is_thing, owner_of};
 use lanternfall_model::{
     ATTACHMENT_MARK, Code, Error, Items, Map, Name, OPERATOR, Set, format_name, is_of_avatar, region_of,
@@ -57,8 +57,15 @@ pub async fn run(Args { avatar, from }: Args, common: &Common) -> Result<()> {
             warn("warning: a restore of an earlier backup's file brings the player back, so erase them again after one")
         }
     }
-    let things = things_of(&mut saved, std::slice::from_ref(&avatar))?;
-    erase(world, &avatar, &things).await.with_context(|| format!("{avatar} is not wholly erased; run this again"))?;
+    let mut things = things_of(&mut saved, std::slice::from_ref(&avatar))?;
+    let erasure = async {
+        // Once it is empty, the avatar can place nothing more.
+        persistently(async || empty(world, &avatar).await).await?;
+        let (placed, is_all) = persistently(async || placed_since(world, &avatar, saved.unix_ms()).await).await?;
+        things.entry(avatar.clone()).or_default().extend(placed);
+        erase(world, &avatar, &things).await.map(|()| is_all)
+    };
+    let has_all_things = erasure.await.with_context(|| format!("{avatar} is not wholly erased; run this again"))?;
 
     let mut text = format!("erased {avatar}");
     for (creator, lines) in &others {
@@ -66,7 +73,20 @@ pub async fn run(Args { avatar, from }: Args, common: &Common) -> Result<()> {
         text.extend(lines.iter().map(|line| format!("\n  {}", json(line))));
     }
     common.answer(serde_json::json!({ "erased": avatar, "mentions": others }), text);
+    let doubt =
+        "the history no longer says which things were placed after that backup; run this again with a newer one";
+    ensure!(has_all_things, Code::Partial.because(doubt));
     saved.check_all_read()
+}
+
+/// The things that the avatar's recent transfers name, and whether those go back to `since_ms`.
+async fn placed_since(world: World<'_>, avatar: &Name, since_ms: u64) -> Result<(Set<Name>, bool), Error> {
+    let reply = world.ask(avatar, RecentTransfers::request(LIST_PAGE as u32, false)).await?;
+    let Reply::RecentTransfers(recent) = reply else { return Err(crate::everyday::backup::unexpected()) };
+    let oldest = recent.transfers.last().filter(|_| recent.transfers.len() == LIST_PAGE);
+    let is_all = oldest.map_or(recent.since_ms, |oldest| oldest.unix_ms) <= since_ms;
+    let parties = recent.transfers.into_iter().map(|transfer| transfer.with);
+    Ok((parties.filter(|id| owner_of(id) == Some(avatar)).collect(), is_all))
 }
 
 /// For a restore from an archive.

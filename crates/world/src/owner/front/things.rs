@@ -45,10 +45,25 @@ impl Owner {
         }
     }
 
+    /// A packing has waited in vain for handlers that are half done. A maker could begin one after another, so they get a minute in all.
+    pub(super) fn insist_on_packing(&mut self, mut job: Job, cx: &mut Context) {
+        if self.trades.seals.spares_handlers(&job.object, self.books.now_ms) {
+            return self.refuse_delete(job, cx);
+        }
+        if let Op::Pack(packing) = &mut job.op {
+            packing.ends_handlers = true;
+        }
+        self.trades.seals.seal(&job.object, self.books.now_ms);
+        self.perform_settled(job, cx.link.now, cx);
+    }
+
     /// The request has no handler in its way.
     pub(super) fn pack_thing(&mut self, job: Job, cx: &mut Context) {
         let Some(job) = self.unless_sends_remain(job, cx) else { return };
         let (Op::Pack(packing), id) = (&job.op, &job.object) else { unreachable!("`perform` has matched it") };
+        if packing.lost_races > 0 || packing.ends_handlers {
+            self.trades.seals.seal(id, self.books.now_ms);
+        }
         let object = self.books.objects.get(id).expect("the request found it");
         let (items, state) = (object.items.clone(), object.state.clone());
         let Some(old) = own_item(id, &items) else {

@@ -24,6 +24,9 @@ impl Owner {
         if self.is_mid_turn(id) {
             return;
         }
+        if let Some(trade) = self.take_agreed_packing(id) {
+            self.conclude_thing(trade, cx);
+        }
         for goods in self.readers.unsettled.awaited_goods(id) {
             let is_due = |owner: &Owner, revision: u64, _| owner.has_settled(id, goods, revision);
             while let Some((since, waiter)) = self.pop_settling(id, goods, is_due) {
@@ -94,7 +97,10 @@ impl Owner {
             self.unbar_lane(&job);
             self.refuse_version_in_doubt(job, cx);
         } else if job.op.is_removal() && self.must_write_wait(&job) {
-            self.refuse_delete(job, cx);
+            match job.op {
+                Op::Pack(_) => self.insist_on_packing(job, cx),
+                _ => self.refuse_delete(job, cx),
+            }
         } else if job.sender().is_some() && self.is_write_kept_out(&job) {
             self.refuse_for_stalled_start(job, cx);
         } else {

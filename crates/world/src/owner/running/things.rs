@@ -1,6 +1,7 @@
 //! The verdicts that place and pack things. Each is one log entry, with the trade, the creation or deletion, and the outcome.
 //!
-//! A thing goes on running while its owner's shard votes. If it has changed by then, its packing starts again.
+//! A thing goes on running while its owner's shard votes. If it has changed by then, it is sealed (`trading::seals`), and its packing
+//! starts again.
 
 use crate::context::Context;
 use crate::fast_paths::FastPath;
@@ -37,8 +38,11 @@ impl Owner {
     }
 
     /// The trade has its vote.
-    pub(super) fn conclude_thing(&mut self, number: u64, cx: &mut Context) {
+    pub(in crate::owner) fn conclude_thing(&mut self, number: u64, cx: &mut Context) {
         let (job, _) = self.things_trade(number);
+        if job.op.is_removal() && self.is_mid_turn(&job.object) {
+            return self.put_off_packing(number, cx);
+        }
         let (id, origin) = (job.object.clone(), job.origin.clone());
         let outcome = match &job.op {
             Op::PlaceThing(placement) => {
@@ -50,6 +54,11 @@ impl Owner {
             Ok(reply) => self.answer_logged(origin, Ok(reply), cx),
             Err(error) => {
                 let job = self.abort_things_trade(number, cx);
+                // A handler that is half done may still finish, and the packing waits for it in line.
+                match job.op.is_removal() && !self.is_write_kept_out(&job) {
+                    true => self.trades.seals.seal(&id, self.books.now_ms),
+                    false => self.trades.seals.lift(&id),
+                }
                 self.fail_thing(job, error, cx);
             }
         }
@@ -94,6 +103,7 @@ impl Owner {
 
     fn commit_packing(&mut self, number: u64, id: &Name, renaming: Renaming, cx: &mut Context) -> Reply {
         self.commit_supply(id, (&renaming.minted, &renaming.burned), Some(number), cx);
+        self.trades.seals.forget(id);
         self.delete(id, cx);
         cx.link.witness.note_path(FastPath::PackedThing);
         Reply::Result { result: renaming.item, version: self.books.revision }

@@ -7,17 +7,17 @@ use crate::Backing;
 use crate::context::Context;
 use crate::fast_paths::FastPath;
 use crate::owner::Owner;
-use crate::owner::trading::live::Asker;
+use crate::owner::trading::live::{Asker, Trade};
 use crate::request::{Caller, Job};
 use lanternfall_model::items::creator_of;
 use lanternfall_model::presence::Warrant;
 use lanternfall_model::protocol::Op;
 use lanternfall_model::things::own_item;
-use lanternfall_model::{Code, Error, Items, Legs, Packed, Role};
+use lanternfall_model::{Code, Error, Items, Legs, Name, Packed, Role};
 use std::sync::Arc;
 
-/// A packing starts again so often if its thing keeps changing.
-const LOST_RACES_MAX: u8 = 16;
+/// A sealed thing still changes while its earlier trades end. A packing starts again so often for those.
+const LOST_RACES_MAX: u8 = 64;
 
 impl Owner {
     pub(in crate::owner) fn begin_things_trade(&mut self, job: Job, legs: Legs, cx: &mut Context) {
@@ -49,6 +49,22 @@ impl Owner {
         (job, &trade.legs)
     }
 
+    /// The packing's verdict must wait until its thing's preempted turn has ended.
+    pub(in crate::owner) fn put_off_packing(&mut self, number: u64, cx: &Context) {
+        let Trade { own, review_at, .. } = &*self.trades.live[&number];
+        let (id, is_reviewed) = (own.id.clone(), review_at.is_some());
+        self.trades.seals.put_off_verdict(&id, number);
+        if !is_reviewed {
+            self.trades.review_later(number, cx.link.now);
+        }
+    }
+
+    /// The trade of the packing that has waited for that.
+    #[inline]
+    pub(in crate::owner) fn take_agreed_packing(&mut self, id: &Name) -> Option<u64> {
+        self.trades.seals.take_agreed(id).filter(|number| self.trades.live.get(number).is_some())
+    }
+
     /// Gives back the trade's request.
     pub(in crate::owner) fn abort_things_trade(&mut self, number: u64, cx: &mut Context) -> Job {
         let trade = self.trades.abort(number, &mut cx.link).expect("the trade is live");
@@ -76,8 +92,9 @@ impl Owner {
                 cx.link.witness.note_path(FastPath::PackingAgain);
                 return self.schedule.queues.push_request(queue, job, cx.link.now);
             }
-            error = Error::conflict_at(&job.object, "keeps changing; try again, or suspend its maker first");
+            error = Error::conflict_at(&job.object, "is part of trades that have not ended; try again");
         }
+        self.trades.seals.lift(&job.object);
         self.answer(job.origin, Err(error), Some(self.books.revision), cx);
     }
 }

@@ -90,6 +90,7 @@ impl Owner {
         (job.op.is_write() || job.op.is_removal())
             && self.keeper_of(&job.object, &job.op, job.callers()).is_some()
             && !(job.op.is_removal() && self.has_runaway(&job.object))
+            && !matches!(&job.op, Op::Pack(packing) if packing.ends_handlers)
     }
 
     /// Of a request that need not wait: whether it is a write to an object that others hold.
