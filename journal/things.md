@@ -41,6 +41,11 @@ Median waits over HTTP, from 60 rounds of one client on four shared cores, in a 
 | About 30 | 10.1 ms | 13.3 | 9.1 | 6.5 |
 | About 2,030 | 9.2 ms | 12.0 | 8.8 | 6.1 |
 
+## Ids across the upgrade
+
+The first build let scripts name any id with a `~` at once. A handler that had caught 0.3.0's refusal of one, as any does that tries a player's text as an id, then took another path in its replay and ended half done.
+Scripts now get that same refusal until the finish. Afterwards each use of a thing's id leaves a note, and a replay with no such note gets the refusal.
+
 ## Creators' regions
 
 A creator's regions bound only where it makes objects, so `Principal::reach` hides them from the checks that were written for game servers.

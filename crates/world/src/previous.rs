@@ -153,6 +153,11 @@ pub fn lacks_ranks(format: Format) -> bool {
     format <= PREVIOUS
 }
 
+/// Version 0.3.0 raises `invalid` in a script that names an id with a `~`, and would do so in a replay.
+pub fn lacks_things(format: Format) -> bool {
+    format <= PREVIOUS
+}
+
 /// Until things can be worn, a creator has no other way to give a player a HUD. No token of a creator's has regions yet.
 pub fn lets_creators_attach(format: Format) -> bool {
     format <= PREVIOUS

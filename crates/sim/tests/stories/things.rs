@@ -1,6 +1,7 @@
 //! Things, which players own, and the regions in which creators may build.
 
 use crate::restore::{back_up, restored};
+use crate::rolling::{finish, roll};
 use crate::world::{World, seeds, world, world_of};
 use lanternfall_client::Call;
 use lanternfall_client::session::{Event, RegionUpdate};
@@ -12,7 +13,7 @@ use lanternfall_model::tokens::{TokenHolder, TokenRequest, TokenRole};
 use lanternfall_model::{Code, Items, MAP_OBJECT, MS, Name, Offer, Packed, Principal, Role, SECOND};
 use lanternfall_sim::Cluster;
 use lanternfall_sim::cluster::{ClientIndex, Crash, Setup, create_op, event_op};
-use lanternfall_sim::rolling::OLDER;
+use lanternfall_sim::rolling::{NEWER, OLDER};
 use serde_json::{Value as Json, json};
 use std::collections::BTreeSet;
 
@@ -412,4 +413,23 @@ fn until_an_upgrade_is_finished_creators_attach_and_nothing_is_placed() {
         Op::Admin(Box::new(making)).check_format(cluster.map().format).map_err(|error| error.code)
     });
     assert_eq!(allowed, [Ok(()), Err(Code::Refused)]);
+}
+
+#[test]
+fn a_script_is_refused_a_things_id_until_the_finish_and_so_is_its_replay() {
+    let cluster = &mut Cluster::ready(Setup { formats: OLDER, ..Setup::new(5, 1) });
+    furnish(cluster);
+    roll(cluster, NEWER);
+    let call = Call::new(SHOP, event_op("try_id", json!("a:b~c"), None, None));
+    let trying = cluster.submit(0, call.timeout_ms(60_000));
+    cluster.run_for(SECOND);
+    finish(cluster);
+    for _ in 0..2 {
+        let owner = cluster.owner_of(SHOP).unwrap();
+        cluster.crash(owner, Crash::Kill);
+        cluster.run_for(SECOND);
+        cluster.start(owner);
+        cluster.run_for(20 * SECOND);
+    }
+    assert_eq!(cluster.wait_for_result(trying), Ok(json!(["invalid", "not_found"])));
 }

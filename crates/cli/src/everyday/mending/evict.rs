@@ -74,7 +74,7 @@ pub async fn run(args: Args, common: &Common) -> Result<()> {
     let why = last_failure.map_or_else(|| "new ones keep coming".into(), |error| error.message);
     bail!(Code::Partial.because(format!(
         "evicted {evicted} objects, but {creator} still has some in {region}: {why}. \
-         Run `lanternfall creator suspend {creator}`, and then this again"
+         Run `lanternfall creator suspend {creator}`, and then this again. If {to} is full, name another --to"
     )))
 }
 

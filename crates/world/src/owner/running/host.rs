@@ -208,6 +208,10 @@ impl Host for TurnHost<'_> {
         crate::previous::lacks_ranks(self.cx.link.format)
     }
 
+    fn lacks_things(&self) -> bool {
+        crate::previous::lacks_things(self.cx.link.format)
+    }
+
     fn has_slept_anew(&self) -> bool {
         self.recall.has_slept_anew
     }
