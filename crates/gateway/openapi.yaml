@@ -431,23 +431,28 @@ paths:
   /v1/objects/{id}/stores/{store}:
     get:
       operationId: listStore
-      summary: A page of a store in order of key, or its highest numbers. A store that was never used is empty.
+      summary: A page of a store in order of key, its highest numbers, or a score's rank. A store that was never used is empty.
       parameters:
         - $ref: "#/components/parameters/id"
         - $ref: "#/components/parameters/store"
         - { name: after, in: query, description: The last page's `next`., schema: { type: string } }
         - $ref: "#/components/parameters/limit"
         - { name: top, in: query, description: In place of `after` and `limit`., schema: { type: integer, minimum: 1, maximum: 1000 } }
+        - { name: skip, in: query, description: How many of the highest numbers `top` leaves out., schema: { type: integer, minimum: 0 } }
+        - { name: ahead, in: query, description: "Counts the numbers above this one, in place of a list.", schema: { type: number } }
+        - { name: key, in: query, description: Has `ahead` also count the equal numbers before this key., schema: { type: string } }
         - $ref: "#/components/parameters/timeout"
       responses:
         "200":
-          description: The entries, the store's number of keys, and the object's version.
+          description: The entries or `ahead`, the store's number of keys, and the object's version.
           content:
             application/json:
               schema:
                 type: object
-                required: [entries, next, count, version]
+                required: [count, version]
+                oneOf: [{ required: [entries, next] }, { required: [ahead] }]
                 properties:
+                  ahead: { type: integer }
                   entries:
                     type: array
                     items: { type: object, required: [key, value], properties: { key: { type: string }, value: {} } }
@@ -502,6 +507,56 @@ paths:
             schema: { type: object, required: [ids], properties: { ids: { type: array, maxItems: 1000, items: { type: string } } } }
       responses:
         "200": { $ref: "#/components/responses/Updates" }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/things:
+    post:
+      operationId: placeThing
+      summary: Make one of an avatar's unique items into an object that the avatar owns.
+      parameters: [$ref: "#/components/parameters/key", $ref: "#/components/parameters/timeout"]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [avatar, item]
+              properties:
+                avatar: { type: string }
+                item: { type: string }
+                region: { type: [string, "null"], description: "Without one, the avatar wears it." }
+                state: { type: object }
+                stay: { type: integer }
+      responses:
+        "200":
+          description: Saved.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [id, version]
+                properties: { id: { type: string }, version: { type: integer } }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/objects/{id}/pack:
+    post:
+      operationId: packThing
+      summary: Give all that a thing holds to its owner, and delete it.
+      parameters: [$ref: "#/components/parameters/id", $ref: "#/components/parameters/key", $ref: "#/components/parameters/timeout"]
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              properties:
+                to: { type: string, description: Gets the items in place of the owner. Only for operators. }
+                stay: { type: integer }
+      responses:
+        "200":
+          description: The item's name, which is new if `saved` has changed.
+          content:
+            application/json:
+              schema: { type: object, required: [item], properties: { item: { type: string } } }
         default: { $ref: "#/components/responses/Error" }
   /v1/transfers:
     post:
@@ -1316,7 +1371,7 @@ components:
           type: array
           minItems: 1
           items: { type: string }
-          description: A game token then reaches only these regions, their avatars and those avatars' attachments. Each is a name, or a prefix and `*`.
+          description: A game token then reaches only these regions, their avatars and those avatars' attachments. A creator's token makes objects only there. Each is a name, or a prefix and `*`.
     Positions:
       type: object
       maxProperties: 5000
@@ -1344,6 +1399,7 @@ components:
         id: { type: string }
         script: { type: [string, "null"] }
         creator: { type: string }
+        owner: { type: string, description: The avatar of a thing. Other objects have none. }
         state: { type: object, description: Fields that start with _ are shown only to the creator and operators. }
         items: { $ref: "#/components/schemas/Items" }
         properties: { type: object, additionalProperties: { type: object }, description: "Those of each unique item, if there is any." }

@@ -5,6 +5,7 @@
  * @property {string} id
  * @property {string | null} script
  * @property {string} creator
+ * @property {string} [owner]
  * @property {Record<string, any>} state
  * @property {Record<string, number>} items
  * @property {Record<string, object>} [properties]
@@ -73,7 +74,7 @@ export const hasCode = (error, ...codes) => error instanceof ApiError && codes.i
  * A browser takes `.` and `..` for steps of the path, so it cannot ask for those.
  * @param {string} id
  */
-export const isId = (id) => id.length <= 128 && /^(?!\.\.?$)[\w.-]+(:[\w.-]+)?$/.test(id);
+export const isId = (id) => id.length <= 128 && /^(?!\.\.?$)[\w.-]+(:[\w.-]+(~[\w.-]+)?)?$/.test(id);
 
 /**
  * A template tag that keeps each value inside its own part of the URL.

@@ -153,3 +153,18 @@ pub fn backs_up_no_early_spawns(format: Format) -> bool {
 pub fn lacks_archive(format: Format) -> bool {
     format <= PREVIOUS
 }
+
+/// Version 0.3.0 could not replay a handler that has called `store:ahead`, or given `store:top` a `skip`.
+pub fn lacks_ranks(format: Format) -> bool {
+    format <= PREVIOUS
+}
+
+/// Version 0.3.0 raises `invalid` in a script that names an id with a `~`, and would do so in a replay.
+pub fn lacks_things(format: Format) -> bool {
+    format <= PREVIOUS
+}
+
+/// Until things can be worn, a creator has no other way to give a player a HUD. No token of a creator's has regions yet.
+pub fn lets_creators_attach(format: Format) -> bool {
+    format <= PREVIOUS
+}

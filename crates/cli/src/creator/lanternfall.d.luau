@@ -23,13 +23,13 @@ export type Leg = { with: string, give: Items?, take: Items? }
 export type Trade = { with: string?, give: Items?, take: Items?, [number]: Leg }
 
 --- Another object, as it was at most `age_ms` ago.
-export type View = { id: string, creator: string, state: State, version: number, age_ms: number }
+export type View = { id: string, creator: string, owner: string?, state: State, version: number, age_ms: number }
 
 --- Who made an item, and what it was minted with. A counted item's `properties` are empty.
 export type Item = { creator: string, properties: State }
 
---- A handler's first argument.
-export type Self = { id: string, creator: string, version: number, state: State }
+--- A handler's first argument. Only a thing has an `owner`, which is its avatar.
+export type Self = { id: string, creator: string, owner: string?, version: number, state: State }
 
 --- A handler's second argument.
 export type Event = {
@@ -69,7 +69,9 @@ export type Store = {
     set: (self: Store, key: string, value: any) -> (),
     count: (self: Store) -> number,
     page: (self: Store, opts: { after: string?, limit: number? }?) -> { StoreEntry },
-    top: (self: Store, n: number) -> { StoreEntry },
+    top: (self: Store, n: number, skip: number?) -> { StoreEntry },
+    --- Counts the higher numbers, and with `key` also the equal ones that `top` lists before it.
+    ahead: (self: Store, score: number, key: string?) -> number,
 }
 
 declare world: {
@@ -150,6 +152,8 @@ declare sim: {
     store: (id: string, name: string) -> { [string]: any },
     write: (id: string, change: Change & { mint: Items?, burn: Items? }) -> number,
     transfer: (transfer: { from: string, to: string, give: Items?, take: Items? }) -> (),
+    place_thing: (avatar: string, item: string, region: string?) -> string,
+    pack: (id: string) -> string,
     withdraw: (id: string, avatar: string) -> boolean,
     frame: (region: string, positions: { [string]: vector }) -> (),
     place: (avatar: string, region: string?) -> number?,

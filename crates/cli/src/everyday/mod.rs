@@ -25,9 +25,11 @@ mod mending;
 mod node_lists;
 mod node_name;
 pub mod objects;
+mod ranks;
 mod scripts;
 mod secret;
 mod status;
+mod things;
 pub mod tokens;
 mod top;
 mod trace;
@@ -70,6 +72,10 @@ pub enum Command {
     Write(With<objects::Write>),
     /// Move items between two objects, all or nothing
     Transfer(With<objects::Transfer>),
+    /// Make one of an avatar's unique items into an object that the avatar owns
+    Place(With<things::Place>),
+    /// Give a placed thing back to its owner as an item
+    Pack(With<things::Pack>),
     /// Print where an avatar is, or log it in, hand it over or log it out
     Avatar(With<avatars::Args>),
     /// End an avatar's standing offer at an object
@@ -80,6 +86,8 @@ pub enum Command {
     Delete(With<objects::Delete>),
     /// Print the ids of a region's objects
     List(With<objects::List>),
+    /// Print a store's highest numbers, or a score's rank among them
+    Rank(With<ranks::Args>),
     /// Print an object's recent transfers, newest first
     Transfers(With<objects::Transfers>),
     /// Print an object's failed sends, timers and watches, or run them again
@@ -120,6 +128,8 @@ pub enum Command {
     Export(With<mending::export::Args>),
     /// Remove all that a player's avatar holds, and list what else mentions the name
     Erase(With<mending::erase::Args>),
+    /// Delete a creator's objects in a region, and move their items to another object
+    Evict(With<mending::evict::Args>),
 }
 
 #[derive(clap::Args)]
@@ -236,10 +246,20 @@ pub fn runtime() -> tokio::runtime::Runtime {
 }
 
 pub fn run(command: Command) -> ExitCode {
-    use Command::{Audit, Export, Get, List, Logs, Status, Top, Trace, Transfers, Watch};
+    use Command::{Audit, Export, Get, List, Logs, Rank, Status, Top, Trace, Transfers, Watch};
     if matches!(
         command,
-        Audit(_) | Export(_) | Get(_) | List(_) | Logs(_) | Status(_) | Top(_) | Trace(_) | Transfers(_) | Watch(_)
+        Audit(_)
+            | Export(_)
+            | Get(_)
+            | List(_)
+            | Logs(_)
+            | Rank(_)
+            | Status(_)
+            | Top(_)
+            | Trace(_)
+            | Transfers(_)
+            | Watch(_)
     ) {
         terminal::note_only_reads();
     }
@@ -249,6 +269,7 @@ pub fn run(command: Command) -> ExitCode {
         Command::SetScript(with) => with.change(|it| &it.target.once, objects::set_script),
         Command::Spawn(with) => with.change(|it| &it.target.once, objects::spawn),
         Command::Send(with) => with.change(|it| &it.target.once, objects::send),
+        Command::Rank(with) => with.run(ranks::run),
         Command::Get(with) => with.run(objects::get),
         Command::Watch(with) => with.run(objects::watch),
         Command::Write(with) => with.change(|it| &it.target.once, objects::write),
@@ -258,6 +279,8 @@ pub fn run(command: Command) -> ExitCode {
         Command::Frame(with) => with.run(frames::run),
         Command::Delete(with) => with.change(|it| &it.target.once, objects::delete),
         Command::List(with) => with.run(objects::list),
+        Command::Place(with) => with.change(|it| &it.terms.once, things::place),
+        Command::Pack(with) => with.change(|it| &it.terms.once, things::pack),
         Command::Transfers(with) => with.run(objects::transfers),
         Command::Failed(with) => with.change(|it| &it.once, failed::run),
         Command::Feed(with) => with.run(feed::run),
@@ -273,6 +296,7 @@ pub fn run(command: Command) -> ExitCode {
         Command::Revert(with) => with.run(mending::revert::run),
         Command::Export(with) => with.run(mending::export::run),
         Command::Erase(with) => with.run(mending::erase::run),
+        Command::Evict(with) => with.run(mending::evict::run),
         Command::Token(with) => with.change(|it| &it.once, tokens::run),
         Command::Creator(with) => with.run(creators::run),
         Command::Upgrade(with) => with.run(upgrade::run),

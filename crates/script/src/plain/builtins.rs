@@ -85,7 +85,7 @@ const KNOWN: [(Builtin, &str, &str); 37] = [
     (Builtin::Open, "world", "store"),
     (Builtin::Get, STORE, "get"),
     (Builtin::Set, STORE, "set"),
-    (Builtin::List, STORE, "count page top"),
+    (Builtin::List, STORE, "count page top ahead"),
 ];
 /// Stands for the methods of stores.
 const STORE: &str = ":";

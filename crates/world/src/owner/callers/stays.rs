@@ -17,7 +17,7 @@ use lanternfall_model::{Code, Error, Name, Offer, is_of_avatar, region_of};
 use std::num::NonZeroU64;
 use std::sync::Arc;
 
-fn needs_stay(avatar: &str) -> Error {
+pub fn needs_stay(avatar: &str) -> Error {
     Code::Invalid.because(format!("a token with regions must give the `stay` of {avatar}, which placing it returns"))
 }
 
@@ -46,7 +46,7 @@ impl JobFields {
     pub fn claim(&self) -> Option<(&Regions, Option<u64>)> {
         let Caller::Client(holder, terms) = &self.caller else { return None };
         let named = terms.as_ref().and_then(|terms| terms.stay);
-        (named.is_some() || !holder.regions.is_unscoped()).then_some((&holder.regions, named))
+        (named.is_some() || !holder.reach().is_unscoped()).then_some((holder.reach(), named))
     }
 
     /// The avatar that a client speaks for.

@@ -87,6 +87,9 @@ impl Host for TurnHost<'_> {
         {
             return Some(answer);
         }
+        if let Err(error) = self.owner.trades.seals.check(&self.start.event.object, self.owner.books.now_ms) {
+            return Some(Err(error));
+        }
         if let Call::Read { query, .. } = &call {
             self.actions.has_looked |= self.actions.outside.note_views(query.ids(), &self.start.event.object);
             self.actions.has_counted |= query.counted().is_some();
@@ -199,6 +202,14 @@ impl Host for TurnHost<'_> {
 
     fn runs_refused_handlers(&self) -> bool {
         crate::previous::runs_refused_handlers(self.cx.link.format)
+    }
+
+    fn lacks_ranks(&self) -> bool {
+        crate::previous::lacks_ranks(self.cx.link.format)
+    }
+
+    fn lacks_things(&self) -> bool {
+        crate::previous::lacks_things(self.cx.link.format)
     }
 
     fn has_slept_anew(&self) -> bool {
