@@ -27,9 +27,7 @@ A tick takes the mark only in the usual case. It logs its timer as before if:
 A reader then works out 256 hashes for a timer on average, and an idle tick logs about half a byte. Counting serials up from format 9 on was tried first, and [changed keys across a restore](bugs/9300-a-restore-across-the-finish-changes-keys.md).
 Keeping the hashes only for older timers would not have done: a run in an old backup can set a new timer on either side of the finish.
 
-**No wheel was built.** The alarms' queue and tree were under 2% of an idle tick's profile, while the misses of the cache on the object's two rows were 12%.
-
-## Result
+## The first result
 
 200,000 objects ticked every 4 s on four nodes, with no other load. Both builds were `quick` and ran side by side on an overloaded host, with their folders in memory. Each run measured 4 s, soon after the objects were loaded.
 
@@ -38,11 +36,33 @@ Keeping the hashes only for older timers would not have done: a run in an old ba
 | Changes nothing, three runs | 14.6, 14.9, 14.4; 154, 152, 151 | **28.6, 26.1, 23.4**; 201, 201, 35 | 1.5; none |
 | Changes a field, one run | 15.7; 242 | 16.1; 111 | 4 |
 
-**Ticks that change nothing became dearer here.** The likely cause is that their bytes used to start the machine's [beat](beat.md). With none, a node takes a step each millisecond, and every step logs, sends and syncs a mark for each shard.
-That was not profiled. Nor is it known why two runs sent 201 bytes; snapshots after the load would be about that much. In the simulator, a further idle tick adds under 10 bytes.
-The next step is to log a mark only with another record, an output, or after some tens of milliseconds, and to wake for slow repeating timers less often.
+**Ticks that change nothing had become dearer.** Their bytes used to start the machine's [beat](beat.md). With none, a node took a step each millisecond, and every step logged, sent and synced a mark for each shard.
+In the idle [city](city.md), three quarters of the CPU was that fixed cost of steps.
+
+## Marks that wait, batches and a wheel
+
+| Change | Reason |
+|---|---|
+| A mark makes no entry, and joins the next | An effect of a tick is in that entry, so the two are saved together. An emit has no record, so it records the mark. So do a snapshot, a cut and a split. |
+| No new deadline for a mark | The clock is logged each second while timers wait. A new owner may repeat an idle tick of that second, which no one can tell from a late one. |
+| After firing, a shard rests for up to 32 ms | A fixed slack would have made every timer late. A rest delays only a timer that closely follows another, and by a fiftieth of its delay at most. |
+| A mark has the time through which timers have rung, and not the present | Otherwise a tick that waits in a queue during a rest would be logged in full. |
+| A wheel of 32 ms slots, each a list of changes | With steps gone, the alarms' tree was a fifth of a tick. A wheel that only forgets cancelled alarms when they ring would let a script fill memory, so a slot is settled once a third of it is cancels. |
+
+The same 200,000 objects ticked every 4 s, on eight cores of their own on a busy host, with folders on disk. Each figure is of two spans of 4 s, less the CPU of the empty cluster, which adds 1.4 to 1.7 µs.
+The changes were timed only together, and before one tick in 256 was logged.
+
+| Tick | Before, µs; bytes | After | Aim |
+|---|---|---|---|
+| Changes nothing | 23.9, 22.1; 247, 38 | 2.45, 2.53; 0.2 | **Missed:** 1.5 |
+| Changes a field | Not run | 5.68, 5.67; 68 | **Missed:** 4 |
+
+Of an idle tick's 2.1 µs on the core, the engine has 0.4, waiting for the object's two rows 0.35, finding and moving the timer 0.45, and the wheel 0.2. The floor is the engine and those two misses, or about 0.7 µs.
+To come near it, a tick would have to skip the creator's queue and the `Turn`.
 
 ## Checks
 
 At each snapshot, the simulator rebuilds the ledger from the log and compares it with the owner's. A story kills owners among waiting ticks, and requires each tick to run once and in its period.
 Two mistakes were planted, and that story found both: leaving out the late ticks, and not working out the timers at a takeover.
+
+The seeds' rackets have a timer that does nothing, so marks are owed through faults.

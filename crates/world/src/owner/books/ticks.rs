@@ -57,6 +57,10 @@ impl Books {
         }
     }
 
+    pub fn owes_mark(&self) -> bool {
+        self.marks.owed_ms.is_some()
+    }
+
     /// For an effect of a tick that makes no record, and for whoever needs the ledger to be what the log makes.
     #[inline]
     pub fn record_mark(&mut self, header: EntryHeader) {
