@@ -1,6 +1,6 @@
 //! All that an owner does because a time has come, and not because something has arrived.
 //!
-//! Each *chore* is one row of `CHORES`, which says when it is next due and how to do it. `tick` does the rows that are due, and
+//! Each *chore* is one row of the table here, which says when it is next due and how to do it. `tick` does the rows that are due, and
 //! `deadline` wakes the node for the earliest, so the two cannot disagree. A row's time is a field or two of its room, which
 //! makes a step cheap for a shard with nothing due. A room with many times keeps them in `schedule::alarms`.
 
@@ -34,8 +34,19 @@ fn at_once(is_due: bool) -> Option<Micros> {
     is_due.then_some(0)
 }
 
-/// In the order in which they are done. One may make a later one due in the same step.
-const CHORES: &[Chore] = &[
+/// Spells the rows out, so that asking one is a few instructions. A loop would call a function for each, and a step finds
+/// none of those in the processor's cache.
+macro_rules! chores {
+    ($($chore:expr,)*) => {
+        #[inline(always)]
+        fn each_chore(mut visit: impl FnMut(Chore)) {
+            $(visit($chore);)*
+        }
+    };
+}
+
+// In the order in which they are done. One may make a later one due in the same step.
+chores![
     lazy(|it| Some(it.schedule.throttle.earliest_adjustment()), |it, cx| it.adjust_throttle(cx)),
     lazy(|it| Some(it.memory.budget.next_measure), |it, cx| it.review_budget(it.callers.memory_use(), cx)),
     lazy(|it| Some(it.next_report()), |it, cx| it.report_queued_letters(cx)),
@@ -77,11 +88,15 @@ const CHORES: &[Chore] = &[
 impl Owner {
     /// Queues or does whatever has come due.
     pub fn tick(&mut self, cx: &mut Context) {
-        for chore in CHORES {
-            if (chore.due)(self).is_some_and(|due| due <= cx.link.now) {
-                (chore.run)(self, cx);
-            }
-        }
+        each_chore(
+            #[inline(always)]
+            |chore| {
+                if (chore.due)(self).is_some_and(|due| due <= cx.link.now) {
+                    // Otherwise all chores' code would lie between the questions.
+                    std::hint::black_box(chore.run)(self, cx);
+                }
+            },
+        );
     }
 
     /// When the shard next needs a step: for a chore, or for work and outputs that the last step has left.
@@ -89,8 +104,17 @@ impl Owner {
         if self.has_work() || self.has_more_to_send || self.books.has_open_entry() {
             return 0;
         }
-        let chores = CHORES.iter().filter(|chore| chore.wakes_node).filter_map(|chore| (chore.due)(self));
-        chores.chain(self.letters.outbox.deadline()).fold(self.books.outputs().deadline(), Micros::min)
+        let mut earliest =
+            self.letters.outbox.deadline().into_iter().fold(self.books.outputs().deadline(), Micros::min);
+        each_chore(
+            #[inline(always)]
+            |chore| {
+                if let Some(due) = chore.wakes_node.then(|| (chore.due)(self)).flatten() {
+                    earliest = earliest.min(due);
+                }
+            },
+        );
+        earliest
     }
 
     #[inline]
