@@ -4,7 +4,7 @@
 
 use crate::budget::{COMPILE_MEMORY_BYTES, COMPILE_TIME_MS};
 use crate::heap::Heap;
-use crate::{Purpose, Script, compile, lint};
+use crate::{Purpose, Script, compile};
 use lanternfall_model::{Code, Error, wire};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use rustix::time::{ClockId, clock_gettime};
@@ -54,11 +54,11 @@ pub fn serve_compiles() -> io::Result<()> {
         replies.write_all(GREETING)?;
         let mut heap = Heap::new(Some(cpu_us));
         while let Ok((purpose, name, source)) = receive::<(Purpose, String, String)>(&mut requests) {
-            let checked = |script| {
-                let finding = (purpose == Purpose::Deploy).then(|| lint(&name, &source).into_iter().next()).flatten();
-                finding.map_or(Ok(script), |finding| Err(finding.to_error(&name)))
+            let reply = match purpose {
+                Purpose::Deploy => compile::compile_and_lint(&mut heap, &name, &source),
+                Purpose::Restore | Purpose::Resume(_) => compile::compile_in(&mut heap, purpose, &name, &source),
             };
-            send(&mut replies, &compile::compile_in(&mut heap, purpose, &name, &source).and_then(checked))?;
+            send(&mut replies, &reply)?;
         }
         Ok(())
     };
@@ -108,7 +108,7 @@ impl Compiler {
         Compiler { command: Box::new(command), worker: None }
     }
 
-    /// Like [`compile`](crate::compile()), and it refuses what [`lint()`] finds. It blocks for at most [`COMPILE_TIME_MS`].
+    /// Like [`compile`](crate::compile()), and it refuses what [`lint`](crate::lint()) finds. It blocks for at most [`COMPILE_TIME_MS`].
     pub fn compile(&mut self, name: &str, source: &str) -> Result<Script, Error> {
         self.compile_for(Purpose::Deploy, name, source)
     }

@@ -1,5 +1,6 @@
 //! Finds a script's mistakes without deploying it.
 
+use crate::Script;
 use crate::bytecode::{Chunk, scan};
 use crate::compile::{self, Unit};
 use crate::heap::Heap;
@@ -37,14 +38,21 @@ pub fn lint(name: &str, source: &str) -> Vec<Finding> {
         Err(finding) => return vec![finding],
     };
     let mut heap = Heap::new(None);
-    let (handlers, mut findings) = match compile::vet(&mut heap, compile::Purpose::Deploy, name, source, &units) {
-        Ok(script) => (Some(script.handlers.into_iter().map(String::from).collect::<Vec<_>>()), Vec::new()),
+    let vetted = compile::vet(&mut heap, compile::Purpose::Deploy, name, source, &units);
+    lint_vetted(&heap, source, &units, vetted.as_ref().map_err(Vec::clone))
+}
+
+/// The rest of `lint`, for a caller that has compiled and vetted the source already.
+pub fn lint_vetted(heap: &Heap, source: &str, units: &[Unit], vetted: Result<&Script, Vec<Finding>>) -> Vec<Finding> {
+    let (handlers, mut findings) = match vetted {
+        Ok(script) => (Some(Vec::from_iter(script.handlers.iter().map(Name::to_string))), Vec::new()),
         Err(findings) => (None, findings),
     };
-    for unit in &units {
+    for unit in units {
         findings.extend(unknown_globals(heap.vm.main(), unit));
         findings.extend(handlers.iter().flat_map(|handlers| unknown_handlers(handlers, unit)));
     }
+    heap.vm.main().set_top(0);
     findings.extend(gaps::refusals(source));
     findings.sort();
     findings.dedup();
