@@ -37,6 +37,10 @@ impl Needs {
         })
     }
 
+    pub fn has_whole_self(self) -> bool {
+        self.0 & SELF != 0
+    }
+
     pub fn with(self, other: Needs) -> Needs {
         Needs(self.0 | other.0)
     }
@@ -44,7 +48,7 @@ impl Needs {
 
 #[inline]
 pub fn own(stack: Stack<'_>, needs: Needs) -> Val<'_> {
-    stack.known(if needs.0 & SELF == 0 { Known::PlainSelf } else { Known::SelfProxy })
+    stack.known(if needs.has_whole_self() { Known::SelfProxy } else { Known::PlainSelf })
 }
 
 #[inline]

@@ -116,6 +116,22 @@ impl<'a> Prototype<'a> {
         (number < self.0.constant_count).then(|| unsafe { *self.0.constants.add(number as usize) })
     }
 
+    pub fn constants(self) -> impl Iterator<Item = Val<'a>> {
+        (0..).map_while(move |number| self.constant(number))
+    }
+
+    /// The functions that are written inside it.
+    pub fn children(self) -> impl Iterator<Item = Prototype<'a>> {
+        (0..self.0.child_count as usize).map(move |number| Prototype(unsafe { &**self.0.children.add(number) }))
+    }
+
+    /// About what it takes, without its children and what its constants point to.
+    pub fn bytes(self) -> usize {
+        const FIXED_BYTES: usize = 256;
+        let RawPrototype { code_words, constant_count, line_bytes, other_counts: [variables, upvalues], .. } = *self.0;
+        FIXED_BYTES + (4 * code_words + 16 * constant_count + line_bytes + 24 * variables + 8 * upvalues) as usize
+    }
+
     /// The function of which the instruction at `position` makes a closure.
     pub fn made_at(self, position: usize) -> Option<Prototype<'a>> {
         let (op, number) = (self.code()[position].op(), self.code()[position].d() as u32);

@@ -151,6 +151,73 @@ fn the_cache_counts_the_source_that_it_keeps() {
 }
 
 #[test]
+fn a_crowded_cache_keeps_little_of_the_handlers_that_have_not_run() {
+    let source = |n: usize| {
+        let rare =
+            (0..10).map(|at| format!("function it.rare{at}(_, e) return {{ e.args, 'answer {at} of {n}' }} end "));
+        format!("local it = {{}} {} function it.go() return {n} end return it", String::from_iter(rare))
+    };
+    let scripts = Vec::from_iter((0..2_000).map(|n| compile("s", &source(n)).unwrap()));
+    let [whole, thin] = [usize::MAX, 0].map(|bytes| {
+        let mut rig = Rig::module(&source(0), json!({}));
+        rig.engine.thin_beyond(bytes);
+        for (n, script) in scripts.iter().enumerate() {
+            rig.script = script.clone();
+            assert_eq!(rig.run().unwrap(), n);
+        }
+        let heap_bytes = rig.engine.heap_bytes();
+        (rig.event.name, rig.event.args) = ("rare7".into(), packed(json!(1)));
+        assert_eq!(rig.run().unwrap(), json!([1, "answer 7 of 1999"]));
+        heap_bytes
+    });
+    assert!(thin < whole / 3, "{thin} bytes against {whole}");
+}
+
+#[test]
+fn a_thin_script_still_has_all_that_its_handler_can_reach() {
+    let common = "local it = { limit = 5, creator = 'own' } function it.twice(_, n) return 2 * n end";
+    for (go, is_thinned) in [
+        ("function it.go(self) return self.limit * 2 end", true),
+        ("function it.go(self) return self.twice(nil, #self.creator + 2) end", true),
+        ("function it.go(self) world.sleep(1) return self.limit * 2 end", true),
+        ("function it.go() return it['tw' .. 'ice'](nil, 5) end", true),
+        ("function helper() return it.limit end function it.go() return helper() * 2 end", true),
+        ("function it.go(self) return self:twice(5) end", false),
+        ("function it.go(self) return self[('TIMIL'):lower():reverse()] * 2 end", false),
+        ("setmetatable(it, { __index = { more = 10 } }) function it.go(self) return self.more or 10 end", false),
+    ] {
+        let mut rig = Rig::module(&format!("{common} {go} return it"), json!({}));
+        rig.engine.thin_beyond(0);
+        for _ in 0..2 {
+            assert_eq!(rig.run().unwrap(), 10, "{go}");
+            while rig.engine.collect() {}
+        }
+        assert_eq!(rig.engine.take_thin_loads(), u64::from(is_thinned), "{go}");
+        rig.event.name = "missing".into();
+        assert_error(rig.run(), Code::NotFound, "missing");
+    }
+}
+
+#[test]
+fn the_cache_counts_all_that_a_thin_script_keeps() {
+    const BOUND: usize = 4 << 20;
+    for hidden in ["big", "setmetatable({}, big)", "{ [big] = 1 }", "function() return big end"] {
+        let source = |n| {
+            let top = format!("local big = table.create(30000, {n}) local kept = {hidden}");
+            format!("{top} return {{ go = function() return kept and {n} end }}")
+        };
+        let mut rig = Rig::module(&source(0), json!({}));
+        rig.engine.cache_at_most(BOUND);
+        rig.engine.thin_beyond(0);
+        for n in 0..100 {
+            rig.script = compile("s", &source(n)).unwrap();
+            assert_eq!(rig.run().unwrap(), n);
+        }
+        assert!(rig.engine.heap_bytes() < 4 * BOUND, "{hidden}");
+    }
+}
+
+#[test]
 fn ended_handlers_leave_nothing_behind() {
     let body = "local t = self.state.t
         world.all({ function() error(t) end, function() world.sleep(1) end, function() for _ = 1, event.args do end end })";

@@ -77,6 +77,14 @@ impl Keeping {
         self.rounds
     }
 
+    /// For code that a first use has had to log whole, since the voters were slow. No handler needs it there.
+    pub(super) fn let_leave(&mut self, hash: u128) {
+        if let Some(logged) = self.logged.get_mut(&hash) {
+            logged.is_leaving = true;
+            self.leaving.push(hash);
+        }
+    }
+
     pub fn has_work(&self) -> bool {
         !self.next.keys.is_empty() || (!self.leaving.is_empty() && self.open.is_empty())
     }

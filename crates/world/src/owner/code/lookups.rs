@@ -443,11 +443,15 @@ impl Owner {
     ) -> Progress {
         let position = self.kind(&lookup.creator, &Some(lookup.script.clone()), cx);
         if let Some((rank, script)) = found.filter(|(rank, _)| self.is_better(position, *rank)) {
-            if let Some(key) = kept.filter(|_| self.books.scripts.get(&script.hash).is_none()) {
+            let (hash, is_to_be_stored) = (script.hash, self.should_store(&script, cx));
+            if let Some(key) = kept.filter(|_| self.books.scripts.get(&hash).is_none()) {
                 cx.link.witness.note_path(FastPath::StoredCode);
-                self.change_script_row(script.hash, Some(Arc::new(script.outline(key))), cx);
+                self.change_script_row(hash, Some(Arc::new(script.outline(key))), cx);
             }
             self.bind(position, (rank, script), cx);
+            if is_to_be_stored {
+                self.code.keeping.let_leave(hash);
+            }
         }
         self.rebind(position, cx);
         self.code.scripts.kinds[position as usize].looked_up_at = lookup.since;
