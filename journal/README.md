@@ -78,6 +78,7 @@ One page for each design decision: the problem, the options with their numbers, 
 - [The log's part of a turn](cost-of-the-log.md), and what did not shrink it
 - [Avatars in the memory budgets](avatars-in-budgets.md)
 - [The directory](directory.md), and [maps as changes](map-changes.md)
+- [Placing shards by cost](placement.md)
 - [Slow machines](slow-machines.md), and [those that return](returning-machine.md)
 
 ## The network

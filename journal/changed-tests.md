@@ -760,3 +760,11 @@ Another reader, who wrote none of them, read the changes that came with sites, r
 | `a_paid_call_waits_for_room_or_its_turn_at_the_end_of_a_long_chain` | As strict, and justified. Only the set-up's order changed, and the sale still follows all 14 events. |
 | `misuse_is_an_error_that_names_the_right_call` | `store:top` now has a second argument, so a table or `true` there must be refused as no `skip`. A third argument must still name the right call. |
 | `a_login_token_only_makes_reads_and_places_avatars_and_a_scoped_one_stays_in_its_regions` | It asked that a creator's token with regions be `invalid`, which is now a feature. It asks the same of a login token. |
+## When shards were placed by cost
+
+| Test | Change |
+|---|---|
+| `hot_shards_on_one_node_are_spread_a_swap_at_a_time` | It required no move in the first minute, and four shards on every node. It is now `..._with_no_copy`, which requires the same load on the busiest node, nearly all of the gain within 6 s, and no new home. |
+| The planner's other tests | Their reports now carry a cost of 20 µs for each request. Their assertions are the same. |
+| `a_slow_machine_lends_its_shards_and_one_that_paused_keeps_them` | It looks for the new wording of the line in the log |
+| The seeds with `has_heat` | They waited 63 s, and then required a swap within 8 s of 10,000 requests a shard. They now scale the cores down, and require a loan within 4 s. |

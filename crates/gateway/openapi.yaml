@@ -1099,7 +1099,65 @@ paths:
                     type: array
                     description: The shards that have lost three copies, and cannot be rebuilt from the disks in use.
                     items: { type: integer }
+                  placement:
+                    type: object
+                    required: [hot_regions, large_regions, nodes_at_bound, shards_max, moves]
+                    properties:
+                      hot_regions:
+                        type: array
+                        description: The regions that are too hot for one core. Each amount is a percentage of a core.
+                        items: { $ref: "#/components/schemas/RegionLoad" }
+                      large_regions:
+                        type: array
+                        description: The regions with over half of a shard's budget. Each amount is in bytes.
+                        items: { $ref: "#/components/schemas/RegionLoad" }
+                      nodes_at_bound:
+                        type: array
+                        description: The nodes that are home to `shards_max` shards, so that those split no further.
+                        items: { type: integer }
+                      shards_max: { type: integer }
+                      moves: { type: array, description: Newest first., items: { $ref: "#/components/schemas/Move" } }
                   map_version: { type: integer }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/cluster/shards:
+    get:
+      operationId: listShards
+      summary: Every shard, with its owner and what it costs. Operators only.
+      responses:
+        "200":
+          description: The shards, in the order of their slots.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [shards]
+                properties:
+                  shards:
+                    type: array
+                    items:
+                      type: object
+                      required: [shard, first_slot, last_slot, home, members, owner, load, last_move]
+                      properties:
+                        shard: { type: integer }
+                        first_slot: { type: integer }
+                        last_slot: { type: integer }
+                        home: { type: integer, description: The node that owns it unless it is lent. }
+                        members: { type: array, description: "The preferred owner, and then its heirs.", items: { type: integer } }
+                        owner: { type: [integer, "null"], description: It is null if no node that answered owns the shard. }
+                        load:
+                          type: [object, "null"]
+                          required: [shard, cpu_percent, bytes, objects, hottest, largest]
+                          properties:
+                            shard: { type: integer }
+                            cpu_percent: { type: [number, "null"], description: Of a core. A new owner does not know it yet. }
+                            bytes: { type: integer }
+                            objects: { type: integer }
+                            hottest: { type: array, items: { $ref: "#/components/schemas/RegionShare" } }
+                            largest:
+                              type: array
+                              description: It is empty until the shard is nearly large enough to split.
+                              items: { $ref: "#/components/schemas/RegionShare" }
+                        last_move: { oneOf: [{ $ref: "#/components/schemas/Move" }, { type: "null" }] }
         default: { $ref: "#/components/responses/Error" }
   /v1/cluster/found:
     post:
@@ -1476,6 +1534,28 @@ components:
         waits_omitted: { type: integer, description: "Sleeps go first, and then the shortest." }
         inherited: { type: boolean, description: "It began under an earlier owner, and the times count from the takeover." }
         skipped: { type: integer, description: "A node traces 50 failures and 50 slow events of each handler in a second. This many got no trace before this one." }
+    RegionLoad:
+      type: object
+      required: [region, shard, node, amount]
+      properties:
+        region: { type: string }
+        shard: { type: integer }
+        node: { type: integer }
+        amount: { type: integer }
+    RegionShare:
+      type: object
+      required: [region, percent]
+      properties:
+        region: { type: string }
+        percent: { type: integer, description: Of its shard's CPU or bytes. }
+    Move:
+      type: object
+      required: [unix_ms, shard, step, why]
+      properties:
+        unix_ms: { type: integer }
+        shard: { type: integer }
+        step: { enum: [split, loan, return, move, takeover] }
+        why: { type: string }
     Node:
       type: object
       description: Counts are totals since the node started.
@@ -1502,6 +1582,7 @@ components:
         archive_age_s: { type: [number, "null"], description: How old the archive's newest moment that can be restored is. }
         restoring: { type: boolean, description: A restore has not finished with one of its shards. }
         operators_share_percent: { type: integer, description: "What avatars and the operators' other objects have of their room, in its fullest shard." }
+        data_percent: { type: integer, description: What its own shards have of the data that it may hold. }
         requests: { type: integer }
         overloaded: { type: integer }
         handlers_run: { type: integer }

@@ -268,3 +268,34 @@ fn a_drain_of_more_nodes_than_can_be_spared_drains_none() {
     assert!(drain(&cluster, 5).arg("6").status().unwrap().success());
     assert!(status(&cluster).contains("4 of 4 nodes up"));
 }
+
+#[test]
+fn an_operator_gives_a_region_its_own_shard_and_is_told_why_shards_have_moved() {
+    let cluster = filled(&["--nodes", "4", "--shards-per-node", "1"]);
+    let command = |words: &[&str]| {
+        let mut command = lanternfall();
+        command.args(words).arg("--cluster").arg(cluster.path());
+        command
+    };
+    let printed = |words: &[&str]| {
+        let output = command(words).output().unwrap();
+        assert!(output.status.success(), "{output:?}");
+        String::from_utf8(output.stdout).unwrap()
+    };
+    for _ in 0..2 {
+        assert!(printed(&["shard", "split", "o7"]).starts_with("region o7 has shard 4 to itself, on node "));
+    }
+    assert!(refusal(&mut command(&["shard", "split", "no such id"])).contains("no such id"));
+    add_to_all(&cluster, 2);
+    assert_all_hold(&cluster, 3, 1);
+    let table = printed(&["shard", "list"]);
+    assert!(table.lines().count() == 7 && table.contains("o7 (100%)") && table.contains(" MB"), "{table}");
+    let shards = cluster.ok(1, "GET", "/v1/cluster/shards", "");
+    let alone = shards["shards"].as_array().unwrap().iter().find(|it| it["shard"] == 4).unwrap();
+    assert!(alone["first_slot"] == alone["last_slot"] && alone["load"]["objects"] == 1, "{alone}");
+    assert!(printed(&["status"]).contains("shard 4 splits off shard 5, because an operator asked"));
+    // These address every shard, also the one with a single slot.
+    let folder = tempfile::tempdir().unwrap();
+    printed(&["backup", folder.path().join("world.jsonl").to_str().unwrap()]);
+    assert_eq!(printed(&["creator", "objects", "operator"]).lines().count(), OBJECTS);
+}

@@ -12,6 +12,8 @@ fn sim(args: &[&str]) -> String {
     text
 }
 
+const PLACEMENTS: [&str; 5] = ["for size", "by hand", "loans", "returns", "faults in splits"];
+
 #[test]
 fn a_fixed_set_of_seeds_keeps_every_promise() {
     let text = sim(&["--seed", "1", "--seeds", "200"]);
@@ -23,7 +25,10 @@ fn a_fixed_set_of_seeds_keeps_every_promise() {
         "rows archived",
         "across a split",
         "across a change of owner",
-    ] {
+    ]
+    .into_iter()
+    .chain(PLACEMENTS)
+    {
         assert!(text.contains(rare_case) && !text.contains(&format!(" 0 {rare_case}")), "{text}");
     }
     let paths = text.lines().find_map(|line| line.strip_prefix("Fast paths taken: ")).unwrap();

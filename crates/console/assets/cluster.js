@@ -12,10 +12,17 @@ import { card, clock, count, fill, h, input, note, problem, svg, table } from ".
  * @typedef {Report & Partial<Record<"requestRate" | "handlerRate" | "cpuPercent" | "memoryMb", number>>} NodeRow
  */
 
+/**
+ * @typedef {{ region: string, shard: number, node: number, amount: number }} RegionLoad
+ * @typedef {{ unix_ms: number, step: string, why: string }} Move
+ * @typedef {{ hot_regions: RegionLoad[], large_regions: RegionLoad[], nodes_at_bound: number[], shards_max: number, moves: Move[] }} Placement
+ */
+
 const TABLE_ROWS = 50;
 const HISTORY_POINTS = 60;
 const EVENT_LINES = 50;
 const LISTED_SHARDS = 40;
+const LISTED_LIMITS = 5;
 
 /** @typedef {Exclude<keyof NodeRow, "up" | "ready" | "isOld" | "last_takeover_unix_ms" | "http" | "zone" | "build">} Column */
 
@@ -96,6 +103,32 @@ function* changes(now, before) {
 }
 
 /**
+ * What no split or move can cure.
+ * @param {Placement} placement
+ */
+function describeLimits({ hot_regions, large_regions, nodes_at_bound, shards_max }) {
+  const advice = "A region is never divided, so spread its objects over several.";
+  const hot = hot_regions.map(
+    ({ region, node, amount }) =>
+      `Region ${region} is too hot for one core: it uses ${amount}% of node ${node}'s. ${advice}`,
+  );
+  const large = large_regions.map(
+    ({ region, shard, amount }) =>
+      `Region ${region} has ${count(amount / 1e6)} MB, which is over half of what shard ${shard} may hold. ${advice}`,
+  );
+  const bound = `${count(nodes_at_bound.length)} nodes have ${shards_max} shards, so theirs split no further. Add nodes.`;
+  return [...hot, ...large, ...(nodes_at_bound.length > 0 ? [bound] : [])]
+    .slice(0, LISTED_LIMITS)
+    .map((text) => problem(text));
+}
+
+/** @param {Move} move */
+function moveLine({ unix_ms, step, why }) {
+  const mark = h("span", { class: step === "takeover" ? "tag warn" : "tag" }, step);
+  return h("li", {}, h("time", {}, clock(unix_ms)), mark, why);
+}
+
+/**
  * Names the builds while there are several, as in a rolling upgrade.
  * @param {Report[]} reports
  */
@@ -134,6 +167,7 @@ export function clusterPage(signal) {
     h("div", { class: "map" }),
   ];
   const [rows, events] = [h("div"), h("ol", { class: "feed log" })];
+  const moves = h("ol", { class: "feed log" });
   /** Newest first. @type {{ unixMs: number, line: Element }[]} */
   let happenings = [];
   const filter = input("Filter nodes", "id, zone or address", { input: showRows });
@@ -238,9 +272,11 @@ export function clusterPage(signal) {
   addEventListener("contact-lost", markOld, { signal });
 
   async function refresh() {
-    /** @type {{ nodes: Report[], shards: number, waiting: { shard: number, down: number[] }[] }} */
-    const { nodes: reports, shards, waiting } = await get("/v1/cluster");
-    fill(banner, waiting.length > 0 && describeWaiting(waiting, shards), describeBuilds(reports));
+    /** @type {{ nodes: Report[], shards: number, waiting: { shard: number, down: number[] }[], placement?: Placement }} */
+    const { nodes: reports, shards, waiting, placement } = await get("/v1/cluster");
+    const limits = placement ? describeLimits(placement) : [];
+    fill(banner, waiting.length > 0 && describeWaiting(waiting, shards), ...limits, describeBuilds(reports));
+    fill(moves, ...(placement?.moves ?? []).map(moveLine));
     const seconds = (performance.now() - fetchedAt) / 1000;
     fetchedAt = performance.now();
     showReports(reports.map((node) => withRates(node, nodes.get(node.id), seconds)));
@@ -254,6 +290,7 @@ export function clusterPage(signal) {
   });
   void repeat(signal, refresh, (error) => fill(banner, !contact.isLost && problem(error)));
   const middle = [card("Load", note("brighter is more CPU, red is down"), map), card("Failovers", null, events)];
-  const content = [tiles, h("div", { class: "columns wide-left" }, ...middle), card("Nodes", filter, rows)];
+  const lower = [card("Nodes", filter, rows), card("Why shards moved", null, moves)];
+  const content = [tiles, h("div", { class: "columns wide-left" }, ...middle), ...lower];
   return h("div", {}, banner, h("div", { class: "stack" }, ...content));
 }

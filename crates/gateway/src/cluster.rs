@@ -3,7 +3,7 @@
 use crate::caller::Caller;
 use crate::failure::Answer;
 use crate::gather::{NODES_ASKED_DIRECTLY, Question};
-use crate::{Build, Gateway, Shared, lost, machines, metrics};
+use crate::{Build, Gateway, Shared, lost, machines, metrics, shards};
 use axum::Json;
 use axum::extract::{Path, State};
 use lanternfall_model::protocol::{Admin, Op};
@@ -24,7 +24,7 @@ const RETURN_PATIENCE: Duration = Duration::from_secs(10);
 /// Counts are totals since the node started.
 #[derive(Serialize, Deserialize)]
 pub struct NodeLoad {
-    id: NodeId,
+    pub id: NodeId,
     build: Build,
     ready: bool,
     why_unready: Option<String>,
@@ -41,6 +41,8 @@ pub struct NodeLoad {
     #[serde(default)]
     archive_age_s: Option<f64>,
     operators_share_percent: u64,
+    #[serde(default)]
+    data_percent: u64,
     /// The overview merges them.
     bare_names: BareNames,
     requests: u64,
@@ -58,8 +60,10 @@ pub struct NodeLoad {
     /// Of recent HTTP requests, if there were any.
     p50_ms: Option<f64>,
     p99_ms: Option<f64>,
-    /// It is left out of the overview.
+    /// These two are left out of the overview.
     pub shards: lost::ShardsSeen,
+    #[serde(default)]
+    pub placed: shards::Placed,
 }
 
 impl NodeLoad {
@@ -77,6 +81,7 @@ impl NodeLoad {
             restoring: status.gauges.restoring_shards > 0,
             archive_age_s: metrics::archive_age_s(&status.gauges),
             operators_share_percent: status.gauges.operators_share_percent,
+            data_percent: status.gauges.data_percent,
             bare_names: BareNames::merge(status.owned.iter().map(|shard| &shard.bare_names)),
             requests: counters.requests,
             overloaded: counters.overloaded,
@@ -91,6 +96,7 @@ impl NodeLoad {
             p50_ms: gateway.latency.recent_ms(0.5),
             p99_ms: gateway.latency.recent_ms(0.99),
             shards: lost::ShardsSeen::of(status, holdings),
+            placed: shards::Placed::of(status),
         }
     }
 }
@@ -137,7 +143,8 @@ async fn survey(gateway: &Gateway) -> Result<Value, Error> {
         node["draining"] = map.plan.draining.contains(&info.id).into();
         node["replaced"] = map.plan.down.contains(&info.id).into();
         if let (Value::Object(fields), Value::Object(load)) = (&mut node, json!(loads.get(&info.id))) {
-            fields.extend(load.into_iter().filter(|(field, _)| field != "shards" && field != "bare_names"));
+            fields
+                .extend(load.into_iter().filter(|(field, _)| !["shards", "placed", "bare_names"].contains(&&**field)));
         }
         node
     });
@@ -146,7 +153,7 @@ async fn survey(gateway: &Gateway) -> Result<Value, Error> {
     let ended = Vec::from_iter(unserved.iter().filter(|shard| shard.has_ended()).map(|shard| shard.shard));
     let bare_names = BareNames::merge(loads.values().map(|load| &load.bare_names));
     Ok(
-        json!({ "nodes": nodes, "machines": machines, "shards": shards, "waiting": waiting, "awaited": lost::awaited(&map, &unserved, &loads), "ended": ended, "doubled": doubled_shards(&placed), "vital_zones": vital_zones(&placed), "bare_names": bare_names, "map_version": map.version }),
+        json!({ "nodes": nodes, "machines": machines, "shards": shards, "waiting": waiting, "awaited": lost::awaited(&map, &unserved, &loads), "ended": ended, "placement": shards::survey(&map, &loads), "doubled": doubled_shards(&placed), "vital_zones": vital_zones(&placed), "bare_names": bare_names, "map_version": map.version }),
     )
 }
 

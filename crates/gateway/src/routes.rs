@@ -77,6 +77,7 @@ fn router(gateway: Arc<Gateway>) -> Router {
         .route("/v1/whoami", get(register::whoami))
         .route("/v1/nodes", get(cluster::nodes))
         .route("/v1/cluster", get(cluster::overview))
+        .route("/v1/cluster/shards", get(crate::shards::list))
         .route("/v1/cluster/found", post(founding::found))
         .route("/v1/cluster/upgrade", get(crate::upgrade::status).post(crate::upgrade::finish))
         .route("/v1/cluster/upgrade/scripts", get(crate::barred::list))

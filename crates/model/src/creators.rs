@@ -7,7 +7,7 @@
 //! the set. The creator is banned while an odd number of them are there. A node counts only up to the first that it lacks, so
 //! whatever order they come in, it passes only through states that were once true.
 
-use crate::{Cause, Code, Error, Name, OPERATOR, ShardMap, Slot, check_id, check_name, format_name};
+use crate::{Cause, Code, Error, Name, OPERATOR, ShardMap, Slot, check_id, check_name};
 use serde::{Deserialize, Serialize};
 use std::{fmt, str::FromStr};
 
@@ -71,9 +71,7 @@ pub struct Cursor {
 impl Cursor {
     /// A region of the shard in which the listing goes on.
     pub fn address(&self, map: &ShardMap) -> Name {
-        let shard = map.shards[map.shards.partition_point(|shard| shard.first_slot <= self.slot) - 1].id;
-        let mut regions = (0_u64..).map(|number| format_name!("shard-{number}"));
-        regions.find(|region| map.shard_of(region).id == shard).expect("the search has no end")
+        map.address_at(self.slot)
     }
 }
 

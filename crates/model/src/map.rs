@@ -103,7 +103,7 @@ impl ShardMap {
         ShardMap { version: 1, nodes, shards, plan, format: Format::NONE }
     }
 
-    fn position(&self, slot: Slot) -> usize {
+    pub(crate) fn position(&self, slot: Slot) -> usize {
         self.shards.partition_point(|shard| shard.first_slot <= slot) - 1
     }
 

@@ -1,6 +1,7 @@
-//! How much memory each shard may take, so that this node can take over a failed neighbour's.
+//! How much memory this node has for its shards, and how much of that one shard may take.
 
 use lanternfall_model::{NodeId, ShardMap};
+use lanternfall_world::Resources;
 use rustix::process::{Resource, getrlimit};
 use sysinfo::{ProcessRefreshKind, ProcessesToUpdate, System};
 
@@ -23,12 +24,14 @@ impl Memory {
         Ok(Memory { of_machine, of_process, joiners })
     }
 
-    pub fn shard_bytes(&mut self, node: NodeId, map: &ShardMap) -> usize {
+    /// With the budget of one shard.
+    pub fn resources(&mut self, node: NodeId, map: &ShardMap) -> (Resources, usize) {
         if neighbours(node, map) >= self.joiners {
             self.joiners = 1;
         }
         let most = (self.of_machine / self.joiners).min(self.of_process.unwrap_or(u64::MAX));
-        divide(self.of_machine, Some(most), node, map) as usize
+        let shard_bytes = divide(self.of_machine, Some(most), node, map);
+        (Resources::of(shard_bytes * parts(map), shard_bytes), shard_bytes as usize)
     }
 }
 
@@ -53,14 +56,15 @@ fn neighbours(node: NodeId, map: &ShardMap) -> u64 {
     map.nodes.iter().filter(|info| Some(&info.address) == address).count().max(1) as u64
 }
 
-/// A machine's nodes share its memory. A node may come to own twice its usual shards, whose reserves are as large
-/// as their budgets. The rest is for snapshots, of which one takes twice its shard, and for logs, replicas and queues.
-/// The process takes up to half as much again as is counted.
+/// One shard's budget is a small part of its node's memory, since its reserves are twice as large again, and so is its snapshot.
+fn parts(map: &ShardMap) -> u64 {
+    6 * u64::from(map.plan.shards_per_node) + 6
+}
+
+/// A machine's nodes share its memory.
 fn divide(of_machine: u64, of_process: Option<u64>, node: NodeId, map: &ShardMap) -> u64 {
-    // After a join, shards are split until each node has the plan's number.
-    let usual_shards = (map.shards.len().div_ceil(map.nodes.len()) as u64).max(map.plan.shards_per_node.into());
     let memory = (of_machine / neighbours(node, map)).min(of_process.unwrap_or(u64::MAX));
-    (memory.saturating_sub(FIXED_BYTES) / (6 * usual_shards + 6)).max(SHARD_BYTES_MIN)
+    (memory.saturating_sub(FIXED_BYTES) / parts(map)).max(SHARD_BYTES_MIN)
 }
 
 #[cfg(test)]
@@ -81,10 +85,10 @@ mod tests {
         let joined = ShardMap { nodes: (1..=16).map(node).collect(), ..map.clone() };
         assert_eq!(divide((120 << 30) + 4 * FIXED_BYTES, None, 1, &joined), 1 << 30);
         let mut first_of_four = Memory { of_machine: (120 << 30) + 4 * FIXED_BYTES, of_process: None, joiners: 4 };
-        let budgets = [&map, &joined, &map].map(|map| first_of_four.shard_bytes(1, map) >> 30);
+        let budgets = [&map, &joined, &map].map(|map| first_of_four.resources(1, map).1 >> 30);
         assert_eq!(budgets, [1, 1, 2]);
         assert!(
-            Memory::find(1).unwrap().shard_bytes(1, &map) as u64 > SHARD_BYTES_MIN,
+            Memory::find(1).unwrap().resources(1, &map).1 as u64 > SHARD_BYTES_MIN,
             "this machine's memory was not found"
         );
     }

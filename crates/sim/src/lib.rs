@@ -9,6 +9,7 @@ mod backups;
 mod chance;
 mod check;
 pub mod cluster;
+mod crowds;
 mod errands;
 mod faults;
 mod history;

@@ -11,6 +11,7 @@ use fastrand::Rng;
 use lanternfall_client::Call;
 use lanternfall_model::protocol::{Op, Write};
 use lanternfall_model::{MS, Micros, Name, Packed, SECOND};
+use lanternfall_world::Resources;
 use std::ops::Range;
 
 /// More than makes a queue long, so that refusals begin after a tenth of a second.
@@ -20,12 +21,12 @@ const LATER_WAVES: Range<usize> = 2..8;
 /// A surge's writes soon use up what a quiet client and a quiet shard may send unthrottled.
 const SURGE_BYTES: usize = 60_000;
 const SURGE_GAP: Micros = 3 * MS;
-/// A new director moves nothing for load during its first minute.
-const DIRECTORS_CAUTION: Micros = 63 * SECOND;
-/// For each of a node's two shards, enough to look hot in one report.
-const HEAT: usize = 10_000;
-const REPORT_INTERVAL: Micros = 2 * SECOND;
-const HOT_REPORTS: usize = 4;
+/// For each of a node's two shards, enough to fill a core that is this small.
+const HEAT: usize = 20;
+const HEAT_INTERVAL: Micros = 50 * MS;
+const SMALL_CORE: u64 = 2_000;
+/// A hot node lends within this time, wherever in its window the load begins.
+const RELIEF_TIME: Micros = 4 * SECOND;
 
 pub fn plan_flood(faults: &mut Faults, plan: &Plan, flood: &Flood, start: Micros, rng: &mut Rng) {
     let (during, gap) = (start + flood.during.start..start + flood.during.end, rng.u64(2 * MS..8 * MS));
@@ -80,16 +81,21 @@ fn list(cluster: &mut Cluster, client: ClientIndex, object: &Name, count: usize)
     }
 }
 
-/// Loads both shards of an object's owner, and says whether the director then began to move one.
+/// Loads both shards of an object's owner, and says whether the director then gave one to another node.
 pub fn heat(cluster: &mut Cluster, object: &str) -> bool {
-    cluster.run_for(DIRECTORS_CAUTION);
     let (map, hot) = (cluster.map().clone(), cluster.map().shard_of(object).members[0]);
+    let shards = Vec::from_iter(map.shards.iter().filter(|shard| shard.members[0] == hot));
     cluster.tell(format!("node {hot} gets hot"));
-    (0..HOT_REPORTS).any(|_| {
-        for shard in map.shards.iter().filter(|shard| shard.members[0] == hot) {
+    cluster.set_resources(Resources { core: SMALL_CORE, ..Resources::default() });
+    let is_relieved = (0..RELIEF_TIME / HEAT_INTERVAL).any(|_| {
+        for shard in &shards {
             let id = cluster.id_in(shard.id, "heat");
             (0..HEAT).for_each(|_| _ = cluster.begin(&id, Op::Get { items: false }));
         }
-        cluster.poll_until(REPORT_INTERVAL, |cluster| cluster.map().plan.homes != map.plan.homes)
-    })
+        let is_lent =
+            |cluster: &Cluster| shards.iter().any(|it| cluster.map().shard_at(it.first_slot).members[0] != hot);
+        cluster.poll_until(HEAT_INTERVAL, is_lent)
+    });
+    cluster.set_resources(Resources::default());
+    is_relieved
 }

@@ -8,6 +8,17 @@ use lanternfall_model::{Code, MS, Micros, Name, ShardInfo};
 use lanternfall_world::FastPaths;
 use std::fmt;
 
+/// What the summary calls each kind of the director's decisions, and the words that its line in the log has.
+pub const PLACEMENTS: [(&str, [&str; 2]); 7] = [
+    ("splits for heat", ["splits off", "of a core"]),
+    ("for size", ["splits off", "because it has"]),
+    ("by hand", ["splits off", "an operator asked"]),
+    ("loans", ["is lent to", "because"]),
+    ("returns", ["returns to", "because"]),
+    ("moves for heat", ["moves to", "of a core"]),
+    ("for size", ["moves to", "MB"]),
+];
+
 #[derive(Clone, Debug)]
 pub struct Violation {
     pub checker: &'static str,
@@ -24,6 +35,8 @@ pub struct RareFaults {
     pub old_disks_with_a_loss: u64,
     /// Every founder was blank, and the world had joiners, who were all away.
     pub blank_founders: u64,
+    /// At a member of a shard, while the shard splits.
+    pub in_splits: u64,
 }
 
 /// What archivers have taken.
@@ -56,6 +69,8 @@ pub struct Tally {
     pub rounds: lanternfall_log::Census,
     /// Runs in which answers rested on leases.
     pub with_trusted_clocks: u64,
+    /// The director's decisions, in the order of `PLACEMENTS`.
+    pub placements: [u64; PLACEMENTS.len()],
     /// Runs whose one victim was a machine that served others as a hop or a way in, and owned none of their actors.
     pub bystanders: u64,
     pub simulated: Micros,
@@ -93,6 +108,9 @@ impl Tally {
             fast_paths: history.cluster.fast_paths,
             rounds: history.cluster.census_of_rounds(),
             with_trusted_clocks: history.scenario.clocks_count_pauses.into(),
+            placements: PLACEMENTS.map(|(_, words)| {
+                history.cluster.story.iter().filter(|(_, line)| words.iter().all(|it| line.contains(it))).count() as u64
+            }),
             bystanders: history.victim.iter().filter(|victim| victim.is_bystander).count() as u64,
             simulated: history.cluster.now(),
         }
@@ -118,6 +136,8 @@ impl Tally {
         self.rare_faults.wrong_wall_clocks += other.rare_faults.wrong_wall_clocks;
         self.rare_faults.old_disks_with_a_loss += other.rare_faults.old_disks_with_a_loss;
         self.rare_faults.blank_founders += other.rare_faults.blank_founders;
+        self.rare_faults.in_splits += other.rare_faults.in_splits;
+        self.placements.iter_mut().zip(other.placements).for_each(|(own, other)| *own += other);
         self.fast_paths.add(&other.fast_paths);
         self.rounds.add(other.rounds);
         self.with_trusted_clocks += other.with_trusted_clocks;
@@ -157,7 +177,10 @@ impl fmt::Display for Tally {
         let Archived { rows, increments, across_splits, across_owners } = self.archived;
         write!(f, "; {rows} rows archived, and {increments} shards' increments, ")?;
         write!(f, "{across_splits} across a split and {across_owners} across a change of owner")?;
-        let RareFaults { stops, wrong_wall_clocks, old_disks_with_a_loss, blank_founders } = self.rare_faults;
+        let RareFaults { stops, wrong_wall_clocks, old_disks_with_a_loss, blank_founders, in_splits } =
+            self.rare_faults;
+        let placements = self.placements.iter().zip(PLACEMENTS).map(|(count, (name, _))| format!("{count} {name}"));
+        write!(f, "; {}, {in_splits} faults in splits", Vec::from_iter(placements).join(", "))?;
         write!(f, "; {stops} whole stops, {wrong_wall_clocks} wrong wall clocks, ")?;
         write!(
             f,

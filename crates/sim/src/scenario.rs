@@ -131,7 +131,7 @@ impl Scenario {
         let (is_stormy, has_heat) = (trouble.is_stormy(), trouble == Trouble::Storm && rng.u8(..40) == 0);
         // Some bugs need many changes to be under way at once.
         let is_dense = rng.u8(..4) == 0;
-        // Heat takes thousands of requests at once.
+        // Heat takes more requests at once than small queues hold.
         let is_cramped = is_stormy && !has_heat && rng.u8(..3) == 0;
         let backups = if is_stormy && rng.u8(..4) == 0 { rng.usize(1..6) } else { 0 };
         let has_old_disks = trouble == Trouble::Storm && seed % 11 == 5;
@@ -195,6 +195,11 @@ impl Scenario {
     /// Whether the run ends with many watches of different objects, which small queues would refuse.
     pub fn has_gallery(&self) -> bool {
         self.seed % 13 == 4 && self.capacities == Capacities::default()
+    }
+
+    /// Whether crowds come and go, on nodes so small that shards split and move for them.
+    pub fn has_crowds(&self) -> bool {
+        matches!(self.trouble, Trouble::Storm | Trouble::Reshaping) && !self.has_old_disks && self.seed % 5 == 2
     }
 
     /// Whether rivals also visit a guild, whose handlers use other objects.

@@ -17,6 +17,14 @@ const LOGGED_BYTE_NS: u64 = 16;
 /// At a steady load. A second whose cost is `n` times the last one's has `1 + ln(n)` times as many.
 const SAMPLES_PER_SECOND: u64 = 256;
 
+/// The price of a request that joins no queue, and so is no piece of work.
+pub fn unqueued_ns(payload_bytes: usize) -> u64 {
+    TURN_NS + LOGGED_BYTE_NS / 2 * payload_bytes as u64
+}
+
+/// The price of serving another node's read.
+pub const FETCH_NS: u64 = MESSAGE_NS;
+
 /// What one piece of work has done.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Cost {

@@ -4,8 +4,8 @@
 //! which derives those anew and compares. So a mistake is found in the step that makes it, before any client could notice.
 
 use crate::owner::Owner;
-use lanternfall_model::{Reign, ShardId};
-use std::fmt;
+use lanternfall_model::{Reign, ShardId, ShardMap};
+use std::{fmt, sync::Arc};
 
 /// How many rows a node may have checked for each of its steps, on average. Larger worlds are checked less often.
 const ROWS_PER_STEP: usize = 400;
@@ -26,9 +26,10 @@ impl fmt::Display for Breach {
 }
 
 /// What the checks of one shard have found.
+#[derive(Default)]
 pub struct Findings {
     shard: ShardId,
-    breaches: Vec<Breach>,
+    pub breaches: Vec<Breach>,
 }
 
 impl Findings {
@@ -77,9 +78,22 @@ pub struct Inspector {
     ledger_debt: usize,
     /// The revisions at which the ledgers were last checked.
     ledgers: Vec<(ShardId, Reign, u64)>,
+    /// The last map that the node has had.
+    map: Arc<ShardMap>,
 }
 
 impl Inspector {
+    /// The director's node checks each change of the map.
+    pub(crate) fn inspect_map(&mut self, map: &Arc<ShardMap>, director: Option<ShardId>) -> Vec<Breach> {
+        let old = std::mem::replace(&mut self.map, map.clone());
+        let Some(shard) = director.filter(|_| old.version > 0 && map.version == old.version + 1) else {
+            return Vec::new();
+        };
+        let mut findings = Findings { shard, breaches: Vec::new() };
+        crate::directory::check_change(&old, map, &mut findings);
+        findings.breaches
+    }
+
     pub(crate) fn inspect(&mut self, owners: &[Owner]) -> Vec<Breach> {
         self.memory_debt = self.memory_debt.saturating_sub(ROWS_PER_STEP);
         self.ledger_debt = self.ledger_debt.saturating_sub(ROWS_PER_STEP);

@@ -4,7 +4,7 @@
 
 use crate::ledger::Forms;
 use crate::listening::{Asking, Listening};
-use crate::{Patience, Sender};
+use crate::{Patience, PeerMessage, Report, Sender, ShardCost, ShardReport};
 use lanternfall_model::{Format, Formats, Micros, Name, ShardId};
 
 /// The format of version 0.3.0.
@@ -166,5 +166,30 @@ pub fn lacks_things(format: Format) -> bool {
 
 /// Until things can be worn, a creator has no other way to give a player a HUD. No token of a creator's has regions yet.
 pub fn lets_creators_attach(format: Format) -> bool {
+    format <= PREVIOUS
+}
+
+/// Format 8 has no `PeerMessage::CostedReport`.
+pub fn report_of(report: Report, costs: Vec<ShardCost>, format: Format) -> PeerMessage {
+    if format <= PREVIOUS {
+        PeerMessage::Report(report.into())
+    } else {
+        PeerMessage::CostedReport(report.into(), costs)
+    }
+}
+
+/// What a report of format 8 says of its shards' costs. That is enough for loans, and has no place at which to split.
+pub fn costs_by_requests(report: &Report) -> Vec<ShardCost> {
+    const REQUEST_US: u64 = 8;
+    let cost = |it: &ShardReport| ShardCost {
+        shard: it.shard,
+        cpu: Some(REQUEST_US * u64::from(it.requests_per_s)),
+        ..ShardCost::default()
+    };
+    report.shards.iter().map(cost).collect()
+}
+
+/// A director of format 8 cannot read `Admin::Isolate`.
+pub fn lacks_splits_by_hand(format: Format) -> bool {
     format <= PREVIOUS
 }

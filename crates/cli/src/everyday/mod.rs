@@ -28,6 +28,7 @@ pub mod objects;
 mod ranks;
 mod scripts;
 mod secret;
+mod shards;
 mod status;
 mod things;
 pub mod tokens;
@@ -112,6 +113,8 @@ pub enum Command {
     Found(With<found::Args>),
     /// Move a node's copies to other nodes, and take it out of the cluster
     Drain(With<drain::Args>),
+    /// Print the shards with their CPU and bytes, or give a region a shard of its own
+    Shard(With<shards::Args>),
     /// Print how far a rolling upgrade has come, or finish it
     Upgrade(With<upgrade::Args>),
     /// Save a running world to a file, with no transfer in half
@@ -300,6 +303,7 @@ pub fn run(command: Command) -> ExitCode {
         Command::Token(with) => with.change(|it| &it.once, tokens::run),
         Command::Creator(with) => with.run(creators::run),
         Command::Upgrade(with) => with.run(upgrade::run),
+        Command::Shard(with) => with.run(shards::run),
         Command::Found(with) => with.run(found::run),
         Command::Drain(with) => with.change(|it| &it.once, drain::run),
     }

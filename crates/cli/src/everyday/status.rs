@@ -2,7 +2,7 @@
 
 use super::{Common, secret::Secret};
 use crate::terminal::{say, say_json, say_table};
-use lanternfall_gateway::{Awaited, Build, MachineLoad};
+use lanternfall_gateway::{Awaited, Build, MachineLoad, Placement};
 use lanternfall_model::Code;
 use lanternfall_world::{BareNames, ScriptUse};
 use serde::Deserialize;
@@ -38,6 +38,7 @@ struct Node {
     restoring: bool,
     archive_age_s: Option<f64>,
     operators_share_percent: u64,
+    data_percent: u64,
     waiting: u64,
     draining: bool,
     http: String,
@@ -86,9 +87,15 @@ pub async fn run(args: Args, common: &Common) -> anyhow::Result<()> {
         let risks = risks.chain(
             vital_zones.iter().map(|(zone, shards)| format!("{shards} shards would stop without zone {zone:?}")),
         );
+        let placement = Option::<Placement>::deserialize(&status["placement"])?.unwrap_or_default();
+        let risks = risks.chain(super::shards::warnings(&placement)).chain(describe_fullness(&nodes));
         let risks = risks.chain(describe_bare_names(&bare_names, rows)).collect();
         show_nodes(nodes, &Vec::deserialize(&status["machines"])?, risks, rows);
         super::zones::describe(&status, rows).iter().for_each(say);
+        if !placement.moves.is_empty() {
+            say("\nThe latest moves of shards:");
+            super::shards::latest_moves(&placement).for_each(say);
+        }
         say("");
     }
     show_scripts(Vec::deserialize(&status["scripts"])?, rows);
@@ -200,6 +207,15 @@ fn describe_crowding(nodes: &[Node]) -> Option<String> {
     ))
 }
 
+fn describe_fullness(nodes: &[Node]) -> Option<String> {
+    let Node { id, data_percent: percent, .. } = nodes.iter().max_by_key(|node| node.data_percent)?;
+    (*percent >= CROWDED_PERCENT).then(|| {
+        format!(
+            "node {id} has {percent}% of the data that it may hold. Near 100% growth gets `limit`. Add nodes or memory"
+        )
+    })
+}
+
 fn describe_doubled(doubled: &[Doubled]) -> impl Iterator<Item = String> {
     let mut by_machine = BTreeMap::<&str, Vec<u32>>::new();
     doubled.iter().for_each(|it| by_machine.entry(&it.machine).or_default().push(it.shard));
@@ -226,7 +242,9 @@ fn show_machines(machines: &[MachineLoad], rows: usize) {
         match nodes_up {
             0 => say(format_args!("machine {address} is down")),
             _ if nodes_up < nodes => say(format_args!("machine {address} has {nodes_up} of {nodes} nodes up")),
-            _ => say(format_args!("machine {address} has been slow or away, and owns {owned} of its {homed} shards")),
+            _ => say(format_args!(
+                "machine {address} has been slow, busy or away, and owns {owned} of its {homed} shards"
+            )),
         }
     }
     mention_the_rest(short.len(), rows);

@@ -18,6 +18,8 @@ pub struct Room {
     /// What the node has memory for, and what it has loaded or stood for.
     pub bytes: u64,
     pub claimed_bytes: u64,
+    /// What `bytes` may be at most, however many shards the node is a member of.
+    pub most_bytes: Option<u64>,
 }
 
 impl Group {

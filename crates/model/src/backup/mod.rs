@@ -38,7 +38,7 @@ use crate::directory::Directory;
 use crate::protocol::{Outcome, TransferRecord, Write};
 use crate::serial::{Serial, encode_with_serial};
 use crate::tokens::TokenRecord;
-use crate::{Code, Items, Name, Offer, Packed, Reign, Set, ShardMap, Slot, format_name, slot_of};
+use crate::{Code, Items, Name, Offer, Packed, Reign, Set, ShardMap, Slot, slot_of};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
@@ -490,11 +490,7 @@ impl Settlement {
 
 /// One id in each shard, in order of slot. Requests are routed by their object, so these address whole shards.
 pub fn shard_addresses(map: &ShardMap) -> Vec<Name> {
-    let mut found = Set::default();
-    let ids = (0u64..).map(|number| format_name!("shard-{number}"));
-    let mut ids: Vec<_> = ids.filter(|id| found.insert(map.shard_of(id).id)).take(map.shards.len()).collect();
-    ids.sort_by_key(|id| slot_of(id));
-    ids
+    map.addresses()
 }
 
 /// Which of the map's `shard_addresses` is in the same shard as `slot`.

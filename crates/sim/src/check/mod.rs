@@ -36,6 +36,7 @@ mod offers;
 mod once;
 mod order;
 pub mod phase;
+mod placement;
 pub mod progress;
 pub mod purchases;
 mod readers;
@@ -65,7 +66,7 @@ pub type Verdict = Result<(), String>;
 type Checker = fn(&History) -> Verdict;
 
 /// Those that read a finished history. `saved`, `phase` and `progress` judge while the run goes on, and `stores`, `deals` and `messages` read their own objects.
-pub const CHECKERS: [(&str, Checker); 27] = [
+pub const CHECKERS: [(&str, Checker); 28] = [
     ("survival", survival::check),
     ("once", once::check),
     ("refusals", refusals::check),
@@ -93,4 +94,5 @@ pub const CHECKERS: [(&str, Checker); 27] = [
     ("traces", traces::check),
     ("service", service::check),
     ("isolation", isolation::check),
+    ("placement", placement::check),
 ];

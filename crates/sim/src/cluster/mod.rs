@@ -43,7 +43,7 @@ use lanternfall_log::Lane;
 use lanternfall_model::limits::Capacities;
 use lanternfall_model::{Error, Formats, MS, Map, Micros, NodeId, NodeInfo, Principal, ShardMap, repeat_hashes_from};
 use lanternfall_script::Script;
-use lanternfall_world::{LogLine, WitnessedCall, WitnessedEnd, WitnessedMove};
+use lanternfall_world::{LogLine, Resources, WitnessedCall, WitnessedEnd, WitnessedMove};
 use packet::Flow;
 use std::collections::BTreeMap;
 use std::fmt::Arguments;
@@ -61,6 +61,7 @@ pub struct Setup {
     pub founding_wait: Micros,
     pub snapshot_after_bytes: u64,
     pub capacities: Capacities,
+    pub resources: Resources,
     /// See the core's `Config`.
     pub makes_bare_names: bool,
     // Exercises the slices that a server ends by time. Off so that a story's slices end at the same places whatever the
@@ -140,6 +141,7 @@ impl Setup {
             founding_wait: 0,
             snapshot_after_bytes: 64 << 10,
             capacities: Capacities::default(),
+            resources: Resources::default(),
             makes_bare_names: false,
             has_stopwatch: false,
             has_generation_counter: false,

@@ -34,10 +34,13 @@ impl Cluster {
         ids.find(|id| self.map.shard_of(id).members[0] == node).expect("the node is the preferred owner of a shard")
     }
 
-    /// The same for an id in `shard`.
+    /// The same for an id in `shard`. A very narrow shard gets an id with no prefix.
     pub fn id_in(&self, shard: ShardId, prefix: &str) -> Name {
-        let mut ids = (0..).map(|number| format_name!("{prefix}{number}"));
-        ids.find(|id| self.map.shard_of(id).id == shard).expect("the search has no end")
+        let mut ids = (0..20_000).map(|number| format_name!("{prefix}{number}"));
+        ids.find(|id| self.map.shard_of(id).id == shard).unwrap_or_else(|| {
+            let info = self.map.shards.iter().find(|it| it.id == shard).expect("the map has the shard");
+            lanternfall_model::region_at(info.first_slot)
+        })
     }
 
     /// Submits a request that waits out a failover. No time passes.

@@ -186,6 +186,9 @@ impl Faults {
             let mut rng = faults.rng.fork();
             reshaping::plan(&mut faults, scenario, cluster, &mut rng);
         }
+        if scenario.has_crowds() {
+            crate::crowds::plan(&mut faults, scenario, plan, cluster);
+        }
         if scenario.has_upgrade {
             crate::rolling::plan(&mut faults, scenario, cluster);
         }
@@ -310,6 +313,14 @@ impl Faults {
     fn strike(&mut self, cluster: &mut Cluster, kind: Kind, span: Micros) {
         let node = self.target(cluster);
         self.strike_node(cluster, node, kind, span);
+    }
+
+    /// Any of the usual faults, at a member of a shard that is splitting.
+    pub fn strike_in_split(&mut self, cluster: &mut Cluster, node: NodeId, span: Micros) {
+        let kind = Mix::draw(USUAL_MIX, &mut self.rng).pick(&mut self.rng);
+        if cluster.nodes().contains(&node) {
+            self.strike_node(cluster, node, kind, span);
+        }
     }
 
     fn strike_node(&mut self, cluster: &mut Cluster, node: NodeId, kind: Kind, span: Micros) {

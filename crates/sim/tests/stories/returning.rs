@@ -71,7 +71,8 @@ fn a_slow_machine_lends_its_shards_and_one_that_paused_keeps_them() {
     cluster.machine_mut(3).processor.slowness = 250;
     let slowed = write_for(&mut cluster, &ids, 2 * SECOND);
     write_for(&mut cluster, &ids, 10 * SECOND);
-    assert!(owned(&cluster) <= 1 && !lines_with(&cluster, "slow machine: m3:1 lends").is_empty());
+    let has_lent = !lines_with(&cluster, "because machine m3:1 is slow").is_empty();
+    assert!(owned(&cluster) <= 1 && has_lent, "{:?}: {:#?}", cluster.host(3).status().unwrap().strain, cluster.story);
     let relieved = write_for(&mut cluster, &ids, 2 * SECOND);
     assert!(2 * relieved < slowed, "{relieved} µs, from {slowed}");
 }

@@ -3,23 +3,37 @@
 //! Its state is the shard map, kept as the object [`MAP_ID`] with the revoked tokens. Whoever owns that object is
 //! the director. The map says only what *should* be: each shard's owner splits it or changes its voters to match, and
 //! reports what is. No event and no failover waits for any of this, so with the directory down only changes stall.
+//!
+//! Shards are placed by what they cost (`costs`). Each plan (`planner`) begins with a `survey` of what the nodes carry, and
+//! `homes`, `splits`, `heat`, `slow` and `heirs` then change its `draft` in turn.
 
 mod bans;
+mod costs;
+mod draft;
+mod heat;
+mod heirs;
+mod homes;
+mod invariants;
 mod labels;
 mod layout;
 mod paged;
 mod planner;
 mod register;
-mod relief;
 mod rows;
 mod saving;
+mod slow;
+mod splits;
 mod stored;
+mod survey;
 #[cfg(test)]
 mod tests;
 mod token_rows;
 mod upgrade;
 
 pub use bans::{BANS_ID, BanChange, Bans};
+pub use costs::{Resources, ShardCost};
+pub use draft::{Decision, Step};
+pub use invariants::check_change;
 pub use labels::slip_among_founders;
 pub use layout::{
     drain, drain_all, http_address, is_doubled_without, is_zone_awaited, join, known_at, relocate, shards_bound_for,
@@ -28,6 +42,7 @@ pub use layout::{
 pub use register::{NOT_KNOWN_LIVE, Register, TOKENS_ID};
 pub use rows::deal as deal_rows;
 pub use saving::{HeldAnswer, Saving, lists_to_read};
+pub use splits::shards_max;
 pub use stored::{Change, decode, encode};
 pub use token_rows::TokenRows;
 pub use upgrade::upgrade;
@@ -47,10 +62,23 @@ struct Observed {
     report: ShardReport,
     by: NodeId,
     at: Micros,
-    /// Requests a second, smoothed.
-    load: f64,
     /// The nodes that the shard may count on. It is not known until the shard has been seen settled.
     involved: Option<Vec<NodeId>>,
+}
+
+/// The last time that a shard was given another owner.
+#[derive(Clone, Copy)]
+struct Placed {
+    at: Micros,
+    /// There is none if that owner is its home.
+    loan: Option<Loan>,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Loan {
+    ForHeat,
+    /// By a slow machine, or by one that has borrowed for it.
+    ForSlowness,
 }
 
 struct Heard {
@@ -71,9 +99,15 @@ pub struct Director {
     /// The commit index that each shard's owner last named, or a higher one that a member has named since.
     committed: Map<ShardId, u64>,
     heard: Map<NodeId, Heard>,
-    reliefs: relief::Reliefs,
+    costs: Map<ShardId, ShardCost>,
+    placed: Map<ShardId, Placed>,
+    seating: planner::Seating,
+    heat: heat::Heat,
+    slowness: slow::Slowness,
+    heirs: heirs::Heirs,
     next_plan: Option<Micros>,
-    next_load_move: Option<Micros>,
+    /// The reasons for the changes that have been planned, until its owner takes them.
+    pub decisions: Vec<Decision>,
 }
 
 impl Director {
@@ -93,16 +127,21 @@ impl Director {
         report.committed.iter().filter_map(ahead).collect()
     }
 
-    pub fn handle_report(&mut self, from: NodeId, report: Report, now: Micros) {
+    /// `costs` are those of the report's shards, in the same order.
+    pub fn handle_report(&mut self, from: NodeId, report: Report, costs: Vec<ShardCost>, map: &ShardMap, now: Micros) {
         self.heard.insert(from, Heard { at: now, strain: report.strain, disk: report.disk });
-        for report in report.shards {
+        for (report, cost) in report.shards.into_iter().zip(costs) {
             let old = self.shards.get_mut(&report.shard);
-            if old.as_ref().is_none_or(|old| old.report.reign <= report.reign) {
-                let new = f64::from(report.requests_per_s);
-                let (load, involved) =
-                    old.map_or((new, None), |old| ((3.0 * old.load + new) / 4.0, old.involved.take()));
-                self.shards.insert(report.shard, Observed { report, by: from, at: now, load, involved });
+            if old.as_ref().is_some_and(|old| old.report.reign > report.reign) {
+                continue;
             }
+            let involved = old.and_then(|old| old.involved.take());
+            // The cost of a shard that has yet to split is that of both halves.
+            if map.shard_at(report.last_slot).id == report.shard {
+                let cpu = cost.cpu.or(self.costs.get(&report.shard).and_then(|old| old.cpu));
+                self.costs.insert(report.shard, ShardCost { cpu, ..cost });
+            }
+            self.shards.insert(report.shard, Observed { report, by: from, at: now, involved });
         }
     }
 }

@@ -11,7 +11,7 @@ pub type Stores = BTreeMap<Name, Store>;
 /// Freeing this much takes about 0.2 ms.
 const LARGE_BYTES: usize = 1 << 20;
 
-fn bytes(stores: &Stores) -> usize {
+pub(super) fn bytes(stores: &Stores) -> usize {
     stores.values().map(Store::bytes).sum()
 }
 

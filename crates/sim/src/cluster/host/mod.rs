@@ -145,6 +145,14 @@ impl Host {
 }
 
 impl Cluster {
+    /// For every node, also for those that start later.
+    pub fn set_resources(&mut self, resources: lanternfall_world::Resources) {
+        self.setup.resources = resources;
+        for node in self.nodes() {
+            self.host_mut(node).node_mut().into_iter().for_each(|core| core.set_resources(resources));
+        }
+    }
+
     /// Has every owner's ledger compared with its log, as happens at each snapshot.
     pub fn audit_owners(&mut self) {
         for node in self.nodes() {
@@ -230,6 +238,7 @@ impl Cluster {
         let now = self.machine(machine).clock.monotonic(self.now);
         let (has_generation_counter, clocks_count_pauses) =
             (self.setup.has_generation_counter, self.setup.clocks_count_pauses);
+        let resources = self.setup.resources;
         let host = self.host_mut(id);
         let mut node = match Node::open(config, &mut host.disk, now) {
             Ok(node) => node,
@@ -247,6 +256,7 @@ impl Cluster {
         if clocks_count_pauses {
             node.trust_clocks();
         }
+        node.set_resources(resources);
         node.handle_bulletin(Bulletin::Map(MapNews::Whole(host.newest_map.clone())));
         node.handle_bulletin(Bulletin::Revoked(host.disk.revoked.clone()));
         node.handle_revocations_saved(node.directory().revoked.tally());

@@ -1,5 +1,8 @@
 //! The planner alone, against shards that do at once whatever the map says.
 
+mod costs;
+mod model;
+
 use super::*;
 use lanternfall_model::{NodeInfo, Set, ShardInfo, VOTERS};
 
@@ -13,6 +16,23 @@ fn settled(map: &ShardMap, shard: &ShardInfo, requests_per_s: u32) -> ShardRepor
     ShardReport { shard: shard.id, reign: 1, last_slot, voters, is_changing: false, lost: Vec::new(), requests_per_s }
 }
 
+impl Director {
+    /// Each request a second costs 20 µs.
+    fn hear(&mut self, from: NodeId, report: Report, map: &ShardMap, now: Micros) {
+        let cost = |it: &ShardReport| ShardCost {
+            shard: it.shard,
+            cpu: Some(20 * u64::from(it.requests_per_s)),
+            ..ShardCost::default()
+        };
+        let costs = report.shards.iter().map(cost).collect();
+        self.handle_report(from, report, costs, map, now);
+    }
+
+    fn next_map(&mut self, map: &ShardMap, now: Micros) -> Option<ShardMap> {
+        self.plan(map, Resources::default(), now, &mut Default::default())
+    }
+}
+
 /// Runs the director for `rounds` reports, and returns how many maps it made.
 fn direct(map: &mut ShardMap, rounds: u64, load: impl Fn(ShardId) -> u32) -> usize {
     let (mut director, mut changes) = (Director::default(), 0);
@@ -20,9 +40,9 @@ fn direct(map: &mut ShardMap, rounds: u64, load: impl Fn(ShardId) -> u32) -> usi
         let now = round * report_interval(map);
         for shard in &map.shards {
             let report = settled(map, shard, load(shard.id));
-            director.handle_report(shard.members[0], Report { shards: vec![report], ..Report::default() }, now);
+            director.hear(shard.members[0], Report { shards: vec![report], ..Report::default() }, map, now);
         }
-        let Some(new) = director.plan(map, now, &mut Default::default()) else { continue };
+        let Some(new) = director.next_map(map, now) else { continue };
         for shard in &new.shards {
             let before = &map.shard_at(shard.first_slot).members;
             assert!(shard.members.iter().filter(|node| !before.contains(node)).count() <= 1, "one voter at a time");
@@ -134,15 +154,13 @@ fn machines_that_join_keep_to_few_partners_and_get_rows_within_their_zones() {
 }
 
 #[test]
-fn hot_shards_on_one_node_are_spread_a_swap_at_a_time() {
+fn hot_shards_on_one_node_are_spread_with_no_copy() {
     let mut map = ShardMap::founding((1..=8).map(|id| node(id, id, 0)).collect(), 4);
-    let load = |shard: ShardId| if shard.is_multiple_of(8) { 20_000 } else { 1_000 };
-    assert_eq!(direct(&mut map, 25, load), 0, "nothing moves in the first minute");
-    direct(&mut map, 50, load);
-    assert_eq!(owned(&map, load).into_iter().max(), Some(61_000));
+    let (load, homes) = (|shard: ShardId| if shard.is_multiple_of(8) { 20_000 } else { 1_000 }, map.plan.homes.clone());
+    direct(&mut map, 3, load);
+    assert_eq!(owned(&map, load).into_iter().max(), Some(24_000));
     direct(&mut map, 200, load);
-    assert_eq!(owned(&map, load).into_iter().max(), Some(23_000));
-    assert_eq!(owned(&map, |_| 1), [4; 8]);
+    assert!(owned(&map, load).into_iter().max() <= Some(23_000) && map.plan.homes == homes);
 }
 
 /// Sixteen machines of four nodes, whose work waits longer the nearer they are to their capacities.
@@ -197,9 +215,9 @@ impl Fleet {
             let shards = own
                 .map(|shard| settled(&self.map, shard, self.requests_per_s * self.weight(shard.id) as u32))
                 .collect();
-            self.director.handle_report(node, Report { shards, strain, ..Report::default() }, self.now);
+            self.director.hear(node, Report { shards, strain, ..Report::default() }, &self.map, self.now);
         }
-        if let Some(new) = self.director.plan(&self.map, self.now, &mut Default::default()) {
+        if let Some(new) = self.director.next_map(&self.map, self.now) {
             let pairs = self.map.shards.iter().zip(&new.shards);
             assert!(pairs.clone().all(|(old, new)| old.members.iter().all(|node| new.members.contains(node))));
             self.moves += pairs.filter(|(old, new)| old.members[0] != new.members[0]).count();
@@ -239,7 +257,11 @@ fn a_slow_machine_lends_shards_at_once_seldom_tries_for_more_and_gets_them_back_
     fleet.director = Director::default();
     assert_eq!((fleet.run(50), fleet.owned(5)), (0, kept));
     let moves = fleet.moves;
-    assert_eq!(moves, fleet.director.reliefs.lent.len(), "no shard has moved twice");
+    assert_eq!(
+        moves,
+        fleet.director.placed.values().filter(|it| it.loan.is_some()).count(),
+        "no shard has moved twice"
+    );
     assert!(fleet.run(3_600) <= 10 && fleet.moves < moves + 100, "{} moves", fleet.moves);
 
     fleet.capacities[5] = 24.0;
@@ -322,10 +344,10 @@ fn a_drained_node_stays_until_every_shard_is_seen_to_do_without_it() {
     }
     let mut director = Director::default();
     let mut has_left = |shards: &[ShardInfo], now| {
-        director.handle_report(6, Report { is_unneeded: true, ..Report::default() }, now);
+        director.hear(6, Report { is_unneeded: true, ..Report::default() }, &map, now);
         let shards = shards.iter().map(|shard| settled(&map, shard, 0)).collect();
-        director.handle_report(1, Report { shards, ..Report::default() }, now);
-        director.plan(&map, now, &mut Default::default()).is_some_and(|new| new.node(6).is_none())
+        director.hear(1, Report { shards, ..Report::default() }, &map, now);
+        director.next_map(&map, now).is_some_and(|new| new.node(6).is_none())
     };
     assert!(!has_left(&map.shards[1..], SECOND), "one shard has not been heard");
     assert!(!has_left(&map.shards[..1], 60 * SECOND), "the others have lost their owners");
@@ -341,9 +363,9 @@ fn a_drain_does_not_wait_for_the_leaver_to_refill_its_disk() {
         let now = round * report_interval(&map);
         for shard in &map.shards {
             let report = ShardReport { is_changing: shard.members.contains(&4), ..settled(&map, shard, 0) };
-            director.handle_report(shard.members[0], Report { shards: vec![report], ..Report::default() }, now);
+            director.hear(shard.members[0], Report { shards: vec![report], ..Report::default() }, &map, now);
         }
-        map = director.plan(&map, now, &mut Default::default()).unwrap_or(map);
+        map = director.next_map(&map, now).unwrap_or(map);
     }
     assert!(map.node(4).is_none(), "{:?}", map.shards);
 }
@@ -361,9 +383,9 @@ fn a_shard_that_cannot_shrink_onto_two_dead_members_is_given_others() {
             if shard.id == 0 && shard.members == [1, 3, 4, 5] {
                 report.voters.push(2);
             }
-            director.handle_report(1, Report { shards: vec![report], ..Report::default() }, now);
+            director.hear(1, Report { shards: vec![report], ..Report::default() }, &map, now);
         }
-        map = director.plan(&map, now, &mut Default::default()).unwrap_or(map);
+        map = director.next_map(&map, now).unwrap_or(map);
     }
     assert!(map.shards[1..].iter().all(|shard| !shard.members.contains(&4)));
     assert_ne!(map.shards[0].members, [1, 3, 4, 5], "stranded");

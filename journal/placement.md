@@ -1,0 +1,77 @@
+# Placing shards by cost
+
+**Problem.** Shards were placed by count, and split only when nodes joined. So a hot or full shard stayed so in an idle cluster. On 0.3.0:
+
+- Three busy regions in one shard had 41% of their requests refused after 150 s.
+- A shard refused growth at 134 MB, in a cluster of 17 GB.
+- Timers counted as no load, and a crowd that moved every 70 s had a quarter of its requests refused.
+- A node held data of 12% of its memory, and a shard of 485 MB took 1.5 to 2.5 s to fail over.
+
+## Choices
+
+The rejected options were reasoned, unless a figure is given.
+
+| Question | Rejected | Chosen |
+|---|---|---|
+| What is CPU? | Time. A busy machine batches more, so it uses most of its core at any load, and a simulation could not replay it. | The counted price that `top` uses. A piece of work costs one more addition. |
+| Which regions have it? | A table of regions, which costs each event a lookup | The 256 samples a second that `top` already draws |
+| Which regions have the bytes? | A running total for each region, with a row for every avatar | A sampled walk in slices, only of a shard that is nearly large enough to split |
+| What relieves a hot node? | Swapping homes, which cost up to eight copies, once a minute | A loan, then a split, and last a move |
+| Does a loan end? | Never, which saves a handover | When the home has room. An idle cluster then has one state, and a new director can read the loans from the map. |
+| What evens out data? | Loans, which leave the copies where they were | Homes, with an empty shard counting as a third of a full one. That also gives a joiner its share. |
+| Where is the plan kept? | New fields of the map, which every old client decodes | The order of the members, and the homes |
+| Who spreads a failure? | The director, afterwards | The order of heirs, which is dealt by cost beforehand |
+| What bounds memory? | A budget that each shard could fill together with its reserves. That is what left an eighth. | The same budget for one shard, and a bound on what all of a node's really hold |
+
+## Memory
+
+A node's own data may be 35% of its usable memory, which is a third of 4 GiB. With avatars it may be 42%, and with everything else 50%. Three heirs each take a third of a failed node's, so the ceiling is 67%.
+The last third is for the allocator's waste, snapshots, logs and replicas. A snapshot takes twice its shard, which is why shards must be small for this to fit.
+Inherited shards count only towards the ceiling. Otherwise a failure would stop the growth of three other nodes' shards.
+
+The reserve for a takeover is a fixed third. Having the director tell each node its real bequest would make a budget depend on the director.
+
+## Damping
+
+A node is relieved above 1.25 times the mean, and only down to 1.12. A loan must leave the borrower with 5% less than the lender had, and a change of homes must lower the sum of the squares of the nodes' sizes.
+When load reaches all nodes at once, the first to report looks hot. So even an overloaded node waits 0.7 s, which is longer than the others' windows.
+
+## What failed
+
+| Guess | What happened | Now |
+|---|---|---|
+| Every request is a piece of work | Frames, other nodes' reads and requests for missing objects join no queue. Two seeds found a hot node that cost nothing. | They are priced where they enter. |
+| Any shard has a name that is soon found | Backups and listings tried names until one fell in each shard. With a shard of one slot, that takes four billion tries, and two seeds hung. | `region_at` undoes the hash. |
+| The rule for heat can replace the passing on of a slow machine's loans | Its partners stayed at 87.5% of their capacity in the test that allows 85. | They pass shards on, as before. |
+| Passed shards can return like any other | 206 moves in an hour, where the test allows 126 | They stay away while their machine has its share, and a relapse lends only half. |
+| An overloaded heir is a slow machine | It was shunned for a minute after each restart of its neighbour. | The rule for heat has the first try. |
+| A node at 70% of a core may split at once | A rolling restart split shards for good. | Only a node that suffers does, and never for an inherited shard otherwise. |
+| Heirs should be compared with their own load | An even load that came and went changed the map, and a full node's heir got over 62% of its memory. | Only the bequests are compared, in two reviews in a row. |
+
+A reign has six bits for its shard's splits, which splits for joiners could never fill. Splits by hand can, so the director stops at 63.
+
+## Figures
+
+These are single runs of a debug build, with four or five nodes and their driver on four cores of a very busy host. Logs were in memory. The loads that need CPU were scaled to 1.5 times what one node answered.
+
+| Case | 0.3.0 | Now |
+|---|---|---|
+| Three hot regions in one shard | 41% refused | None refused. Two splits and two loans took 3.5 s. |
+| Timers in one node's shards | 64% of ticks ran | All ran, after three loans |
+| A crowd that moves, every 70 s then and every 25 s now | 25% refused | None refused, and a longest wait of 264 ms |
+| Forty regions of one shard grow | `limit` at 134 MB | All 282 MB were taken, in seven more shards |
+| 485 MB that begin in one shard, and a failover | 1.5 to 2.5 s | 465, 483 and 630 ms |
+
+The model of a cluster has the real director, meters and reports. One region in a hundred has a hundred times the load of the others, and the mean node uses 40% of a core.
+
+| Nodes; regions for each | The busiest, against the mean | After a minute | Splits; loans; moves |
+|---|---|---|---|
+| 2,000; 200 | 2.75 | 1.27 | 82; 901; 92 |
+| 2,000; 1,000 | 1.56 | 1.25 | 19; 175; 2 |
+
+Those figures leave out a node of whose load one region has four fifths. The longest plan took 40 ms in the debug build, on the director's core.
+
+## In the simulator
+
+Of the seeds up to 600, the 120 whose number can draw crowds kept every promise. They had 7 splits for heat, 235 for size and 70 by hand, with 213 faults aimed at them, and 47 loans and 32 moves for size.
+A storm is too short for a move for heat, which only the model takes. No mistake has been planted in these mechanisms yet.
