@@ -12,7 +12,7 @@ fn sim(args: &[&str]) -> String {
     text
 }
 
-const PLACEMENTS: [&str; 5] = ["for size", "by hand", "loans", "returns", "faults in splits"];
+const PLACEMENTS: [&str; 6] = ["splits for heat", "for size", "by hand", "loans", "returns", "faults in splits"];
 
 #[test]
 fn a_fixed_set_of_seeds_keeps_every_promise() {

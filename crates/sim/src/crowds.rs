@@ -12,7 +12,7 @@ use crate::workload::Plan;
 use fastrand::Rng;
 use lanternfall_client::Call;
 use lanternfall_model::protocol::{Admin, Op};
-use lanternfall_model::{MS, Micros, Name, Principal, SECOND, format_name, slot_of};
+use lanternfall_model::{MS, Micros, Name, Principal, SECOND, ShardId, format_name, slot_of};
 use lanternfall_world::Resources;
 
 /// How long the crowds outlast the requests, since the director must see a load last.
@@ -26,14 +26,17 @@ pub fn plan(faults: &mut Faults, scenario: &Scenario, plan: &Plan, cluster: &mut
     let (end, operator) = (start + scenario.storm + AFTERMATH, cluster.add_client(Principal::operator(), false));
     let split_bytes = if rng.bool() { spread(&mut rng, 1 << 10, 32 << 10) } else { 1 << 30 };
     let core = spread(&mut rng, 200, 5_000);
-    cluster.tell(format!("a core is {core} µs a second, and shards split at {split_bytes} bytes"));
-    cluster.set_resources(Resources { core, split_bytes, split_bytes_max: split_bytes, ..Resources::default() });
+    let wait_percent = spread(&mut rng, 2, 30);
+    cluster
+        .tell(format!("a core is {core} µs a second, shards split at {split_bytes} bytes, waits are {wait_percent}%"));
+    let split_bytes_max = split_bytes;
+    cluster.set_resources(Resources { core, split_bytes, split_bytes_max, wait_percent, ..Resources::default() });
     let mut at = start;
     while at < end {
         let until = end.min(at + spread(&mut rng, SECOND, 6 * SECOND));
         let actor = plan.actors[rng.usize(..plan.actors.len())].id.clone();
-        let regions = rng.usize(1..5);
-        faults.at(at, move |faults, cluster| gather(faults, cluster, operator, &actor, regions, until));
+        let crowd = if rng.u8(..3) == 0 { Crowd::Wide } else { Crowd::Narrow { regions: rng.usize(1..5) } };
+        faults.at(at, move |faults, cluster| gather(faults, cluster, operator, &actor, crowd, until));
         at = until;
     }
     // A director of the last format could not read the order.
@@ -47,12 +50,28 @@ pub fn plan(faults: &mut Faults, scenario: &Scenario, plan: &Plan, cluster: &mut
     watch(faults, cluster, Watch { known: shards, most: shards + SPLITS_MAX, end, rng });
 }
 
-/// A crowd reads some regions of an actor's shard. It leaves no trace.
-fn gather(faults: &mut Faults, cluster: &mut Cluster, client: ClientIndex, actor: &str, regions: usize, until: Micros) {
-    let shard = cluster.map().shard_of(actor).id;
-    let names = (0..10_000).map(|number| format_name!("crowd{number}:spot"));
-    let mut spots = Vec::from_iter(names.filter(|id| cluster.map().shard_of(id).id == shard).take(regions));
-    spots.push(Name::from(actor));
+enum Crowd {
+    /// In an actor's shard, which a split can cure.
+    Narrow { regions: usize },
+    /// In each shard that a member of the actor's owns, so that only a move can cure it.
+    Wide,
+}
+
+/// A crowd only reads, so it leaves no trace.
+fn gather(faults: &mut Faults, cluster: &mut Cluster, client: ClientIndex, actor: &str, crowd: Crowd, until: Micros) {
+    let map = cluster.map().clone();
+    let centre = map.shard_of(actor);
+    let spots_in = |shard: ShardId, count: usize| {
+        let names = (0..10_000).map(|number| format_name!("crowd{number}:spot"));
+        Vec::from_iter(names.filter(|id| map.shard_of(id).id == shard).take(count))
+    };
+    let spots = match crowd {
+        Crowd::Narrow { regions } => [spots_in(centre.id, regions), vec![Name::from(actor)]].concat(),
+        Crowd::Wide => {
+            let near = map.shards.iter().filter(|shard| centre.members.contains(&shard.members[0]));
+            near.flat_map(|shard| spots_in(shard.id, 1)).collect()
+        }
+    };
     cluster.tell(format!("a crowd gathers at {spots:?}"));
     for at in (cluster.now()..until).step_by(50 * MS as usize) {
         let spots = spots.clone();

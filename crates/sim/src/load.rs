@@ -23,6 +23,8 @@ const SURGE_BYTES: usize = 60_000;
 const SURGE_GAP: Micros = 3 * MS;
 /// For each of a node's two shards, enough to fill a core that is this small.
 const HEAT: usize = 20;
+/// For one shard of each other member, too much for it to borrow one of those.
+const MEMBERS_HEAT: usize = 28;
 const HEAT_INTERVAL: Micros = 50 * MS;
 const SMALL_CORE: u64 = 2_000;
 /// A hot node lends within this time, wherever in its window the load begins.
@@ -82,19 +84,29 @@ fn list(cluster: &mut Cluster, client: ClientIndex, object: &Name, count: usize)
 }
 
 /// Loads both shards of an object's owner, and says whether the director then gave one to another node.
-pub fn heat(cluster: &mut Cluster, object: &str) -> bool {
+/// If `are_members_busy`, no loan would help, so the shard's copies must move. That takes a node which is no member.
+pub fn heat(cluster: &mut Cluster, object: &str, are_members_busy: bool) -> bool {
     let (map, hot) = (cluster.map().clone(), cluster.map().shard_of(object).members[0]);
     let shards = Vec::from_iter(map.shards.iter().filter(|shard| shard.members[0] == hot));
     cluster.tell(format!("node {hot} gets hot"));
-    cluster.set_resources(Resources { core: SMALL_CORE, ..Resources::default() });
+    let others = &shards[0].members[1..];
+    let are_members_busy = are_members_busy && others.len() + 1 < map.nodes.len();
+    let busy = others.iter().filter_map(|node| map.shards.iter().find(|it| are_members_busy && it.members[0] == *node));
+    let loads = Vec::from_iter(shards.iter().map(|it| (it.id, HEAT)).chain(busy.map(|it| (it.id, MEMBERS_HEAT))));
+    let wait_percent = if are_members_busy { 10 } else { 100 };
+    cluster.set_resources(Resources { core: SMALL_CORE, wait_percent, ..Resources::default() });
     let is_relieved = (0..RELIEF_TIME / HEAT_INTERVAL).any(|_| {
-        for shard in &shards {
-            let id = cluster.id_in(shard.id, "heat");
-            (0..HEAT).for_each(|_| _ = cluster.begin(&id, Op::Get { items: false }));
+        for &(shard, count) in &loads {
+            let id = cluster.id_in(shard, "heat");
+            (0..count).for_each(|_| _ = cluster.begin(&id, Op::Get { items: false }));
         }
-        let is_lent =
-            |cluster: &Cluster| shards.iter().any(|it| cluster.map().shard_at(it.first_slot).members[0] != hot);
-        cluster.poll_until(HEAT_INTERVAL, is_lent)
+        let is_given = |cluster: &Cluster| {
+            let new = cluster.map();
+            shards
+                .iter()
+                .any(|it| new.plan.homes[it.id as usize] != hot || new.shard_at(it.first_slot).members[0] != hot)
+        };
+        cluster.poll_until(HEAT_INTERVAL, is_given)
     });
     cluster.set_resources(Resources::default());
     is_relieved

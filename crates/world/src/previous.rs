@@ -5,7 +5,8 @@
 use crate::ledger::Forms;
 use crate::listening::{Asking, Listening};
 use crate::{Patience, PeerMessage, Report, Sender, ShardCost, ShardReport};
-use lanternfall_model::{Format, Formats, Micros, Name, ShardId};
+use lanternfall_model::serial::Serial;
+use lanternfall_model::{Code, Error, Format, Formats, Micros, Name, ShardId};
 
 /// The format of version 0.3.0.
 const PREVIOUS: Format = Format(8);
@@ -189,7 +190,10 @@ pub fn costs_by_requests(report: &Report) -> Vec<ShardCost> {
     report.shards.iter().map(cost).collect()
 }
 
-/// A director of format 8 cannot read `Admin::Isolate`.
-pub fn lacks_splits_by_hand(format: Format) -> bool {
-    format <= PREVIOUS
+/// A director of format 8 cannot read `Admin::Isolate`. And 0.3.0 needs billions of tries to address a shard of one slot.
+pub fn check_splits_by_hand(format: Format) -> Result<(), Error> {
+    if format <= PREVIOUS {
+        return Err(Code::Refused.because("shards can be split by hand once `lanternfall upgrade finish` has run"));
+    }
+    Ok(())
 }

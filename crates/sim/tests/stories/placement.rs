@@ -1,12 +1,15 @@
 //! Shards split and change places by what they cost, on real cores.
 
 use crate::returning::lines_with;
+use crate::rolling::{finish, roll};
+use crate::strangers::made_by;
 use lanternfall_client::Call;
 use lanternfall_model::protocol::{Admin, Op, Outcome};
 use lanternfall_model::{
     Code, MAP_OBJECT, MS, Micros, Name, NodeId, Principal, Role, SECOND, Set, format_name, slot_of,
 };
 use lanternfall_sim::cluster::{Cluster, Crash, Setup, create_op, event_op};
+use lanternfall_sim::rolling::{NEWER, OLDER};
 use lanternfall_world::Resources;
 use serde_json::json;
 
@@ -135,9 +138,14 @@ fn data_in_one_shard_grows_to_a_third_of_all_memory_and_a_node_can_then_fail() {
         cluster.crash(victim, Crash::PowerLoss);
         made.iter().step_by(7).for_each(|id| drop(cluster.get(id).unwrap()));
         let all = Vec::from_iter((1..=4).map(|node| held(&cluster, node)));
-        assert!(all.iter().all(|bytes| *bytes < cluster.setup.resources.ceiling_bytes()), "{all:?} without {victim}");
+        assert!(all.iter().all(|bytes| *bytes < MEMORY * 62 / 100), "{all:?} without {victim}");
         cluster.start(victim);
-        cluster.run_for(15 * SECOND);
+        // Its shards return one at a time, and a failure before the last has would be a second one.
+        let is_home = |cluster: &Cluster| {
+            let owned = cluster.host(victim).status().map_or(0, |status| status.owned.len());
+            owned == cluster.map().shards.iter().filter(|shard| shard.members[0] == victim).count()
+        };
+        assert!(cluster.poll_until(30 * SECOND, is_home));
     }
 }
 
@@ -186,4 +194,39 @@ fn splits_by_hand_end_with_a_clear_error_before_a_reign_could_repeat() {
     let error = mills.iter().find_map(|id| isolate(&mut cluster, id).err()).unwrap();
     assert!(error.code == Code::Limit && error.message.contains("as often as a shard can be"), "{error}");
     turn(&mut cluster, &mills, SECOND);
+}
+
+#[test]
+fn handlers_still_wait_when_a_full_nodes_shards_have_found_new_homes() {
+    let mut cluster = cluster_with(5, Resources::of(MEMORY, MEMORY / 20));
+    cluster
+        .deploy("relay", "return { ask = function(self, event) return world.call(event.args, 'turn') end }")
+        .unwrap();
+    let regions = Vec::from_iter((0..20).flat_map(|shard| regions_in(&cluster, shard, 10)));
+    let mills = mills_in(&mut cluster, &regions[..1]);
+    let relays = Vec::from_iter(regions.iter().step_by(10).map(|region| format_name!("{region}:relay")));
+    for id in &relays {
+        cluster.call(id, Op::Create(Box::new(made_by("ann", "relay", json!({}))))).unwrap();
+    }
+    let mut ids = (0..).map(|number| format_name!("{}:o{number}", regions[number * 11 % regions.len()]));
+    let mut refusals = 0;
+    while refusals < 50 {
+        refusals += usize::from(grow(&mut cluster, 0, ids.next().unwrap()).is_err());
+    }
+    cluster.crash(5, Crash::PowerLoss);
+    for _ in 0..6 {
+        cluster.run_for(15 * SECOND);
+        relays.iter().for_each(|id| drop(cluster.event(id, "ask", json!(mills[0])).unwrap()));
+    }
+    assert!(!cluster.map().plan.homes.contains(&5) && (1..=4).any(|node| held(&cluster, node) > MEMORY / 2));
+}
+
+#[test]
+fn no_shard_is_split_by_hand_while_the_last_release_may_return() {
+    let mut cluster = Cluster::ready(Setup { formats: OLDER, ..Setup::new(4, 1) });
+    roll(&mut cluster, NEWER);
+    let error = isolate(&mut cluster, "stage").unwrap_err();
+    assert!(error.code == Code::Refused && error.message.contains("upgrade finish"), "{error}");
+    finish(&mut cluster);
+    isolate(&mut cluster, "stage").unwrap();
 }

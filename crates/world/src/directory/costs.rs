@@ -24,6 +24,8 @@ pub struct Resources {
     /// A shard with more data is split, though not until `split_bytes_max` if the nodes have many shards.
     pub split_bytes: u64,
     pub split_bytes_max: u64,
+    /// Of the times for which a load must last before a shard is lent, split or moved. A simulation lowers it too.
+    pub wait_percent: u64,
 }
 
 impl Default for Resources {
@@ -36,7 +38,8 @@ impl Resources {
     /// For a node with this much memory, and this budget for each shard.
     pub fn of(memory_bytes: u64, shard_bytes: u64) -> Resources {
         let split_bytes_max = shard_bytes / 2;
-        Resources { core: SECOND, memory_bytes, split_bytes: SPLIT_BYTES.min(split_bytes_max), split_bytes_max }
+        let split_bytes = SPLIT_BYTES.min(split_bytes_max);
+        Resources { core: SECOND, memory_bytes, split_bytes, split_bytes_max, wait_percent: 100 }
     }
 
     pub fn data_bytes(&self) -> u64 {
@@ -53,6 +56,11 @@ impl Resources {
 
     pub fn ceiling_bytes(&self) -> u64 {
         self.memory_bytes * CEILING_PERCENT / 100
+    }
+
+    /// The most data that leaves an heir its whole reserve.
+    pub fn inherited_bytes(&self) -> u64 {
+        self.ceiling_bytes() - self.reserve_bytes()
     }
 
     pub fn percent_of_core(&self, cpu: u64) -> u64 {

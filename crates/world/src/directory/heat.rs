@@ -70,14 +70,18 @@ impl Draft<'_> {
 
     pub fn relieve_hot_nodes(&mut self) {
         let (now, old) = (self.survey.now, std::mem::take(&mut self.director.heat.over_since));
-        let is_over = |node: &usize| self.survey.is_whole && self.survey.nodes[*node].cpu > self.limits_of(*node).0;
+        // A report that dips just under the limit does not start a node's wait again, or chance would decide when it ends.
+        let is_over = |node: &usize| {
+            let (Carrier { id, cpu, .. }, (limit, ease)) = (&self.survey.nodes[*node], self.limits_of(*node));
+            self.survey.is_whole && *cpu > if old.contains_key(id) { limit.midpoint(ease) } else { limit }
+        };
         let mut hot = Vec::from_iter((0..self.survey.nodes.len()).filter(is_over));
         hot.sort_by_key(|node| std::cmp::Reverse(self.survey.nodes[*node].cpu));
         for node in hot {
             let id = self.survey.nodes[node].id;
             let since = old.get(&id).copied().unwrap_or(now);
             self.director.heat.over_since.insert(id, since);
-            let lasted = now - since;
+            let lasted = (now - since) * 100 / self.survey.resources.wait_percent;
             if lasted >= if self.is_urgent(node) { URGENT_WAIT } else { MILD_WAIT } {
                 self.lend_from(node);
             }
@@ -134,7 +138,7 @@ impl Draft<'_> {
     }
 
     fn is_ripe(&self, at: usize) -> bool {
-        self.is_steady(at) && self.has_rested(at, SHARD_REST)
+        self.is_steady(at) && self.has_rested(at, SHARD_REST * self.survey.resources.wait_percent / 100)
     }
 
     fn may_relieve(&self, node: usize, hot: usize) -> bool {

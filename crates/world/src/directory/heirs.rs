@@ -21,6 +21,20 @@ pub struct Heirs {
     doubted: Set<NodeId>,
 }
 
+/// What one heir would get of one node.
+#[derive(Clone, Copy, Default)]
+struct Bequest {
+    burden: u64,
+    bytes: u64,
+}
+
+impl Bequest {
+    fn add(&mut self, burden: u64, bytes: u64) {
+        self.burden += burden;
+        self.bytes += bytes;
+    }
+}
+
 impl Draft<'_> {
     pub fn review_heirs(&mut self) {
         let heirs = &mut self.director.heirs;
@@ -59,20 +73,32 @@ impl Draft<'_> {
         let zone = |node: usize| &survey.map.nodes[node].zone;
         let mut shards = owner.shards.clone();
         shards.sort_by_key(|at| Reverse(weight(*at)));
-        let [mut old, mut new] = [(); 2].map(|()| Map::<usize, u64>::default());
+        let [mut old, mut new] = [(); 2].map(|()| Map::<usize, Bequest>::default());
+        // CPU can be passed on after a failure. Data that does not fit stops the heir's shards from growing.
+        let overflow = |heir: usize, bytes: u64| {
+            (survey.nodes[heir].bytes + bytes).saturating_sub(survey.resources.inherited_bytes())
+        };
         let deal = Vec::from_iter(shards.into_iter().map(|at| {
             let members = &self.map.shards[at].members;
             let first = survey.position(members[1]);
-            *old.entry(first).or_default() += weight(at);
+            let bytes = survey.shards[at].bytes;
+            old.entry(first).or_default().add(weight(at), bytes);
             // Five are there to outlive the owner's zone, so an heir in that zone comes last.
             let falls_with_owner = |heir: usize| members.len() > VOTERS && zone(heir) == zone(node);
-            let rank = |heir: &usize| (falls_with_owner(*heir), own(*heir) + new.get(heir).unwrap_or(&0));
+            let rank = |&heir: &usize| {
+                let dealt = new.get(&heir).copied().unwrap_or_default();
+                (overflow(heir, dealt.bytes + bytes), falls_with_owner(heir), own(heir) + dealt.burden)
+            };
             let heir = survey.others(at).min_by_key(rank).expect("all its members are present");
-            *new.entry(heir).or_default() += weight(at);
+            new.entry(heir).or_default().add(weight(at), bytes);
             (at, survey.nodes[heir].id)
         }));
-        let [old, new] = [old, new].map(|burdens| burdens.into_values().max().unwrap_or(0));
-        if 100 * new > GAIN_PERCENT * old {
+        let [(old_overflow, old_burden), (new_overflow, new_burden)] = [old, new].map(|bequests| {
+            let most = bequests.iter().map(|(heir, it)| overflow(*heir, it.bytes)).max();
+            (most.unwrap_or(0), bequests.values().map(|it| it.burden).max().unwrap_or(0))
+        });
+        let gains = |old: u64, new: u64| new < old && 100 * new <= GAIN_PERCENT * old;
+        if !(gains(old_overflow, new_overflow) || (new_overflow <= old_overflow && gains(old_burden, new_burden))) {
             return;
         }
         if was_doubted {

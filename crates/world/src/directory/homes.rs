@@ -122,12 +122,9 @@ impl Draft<'_> {
         let is_heavy = from.bytes > survey.bytes_limit();
         let is_light = 100 * to.size < LIGHT_PERCENT * homes.mean_size && has_spare;
         let is_measured = |home: &Home| home.shards.iter().all(|at| survey.shards[*at].is_measured);
-        let is_uneven = (is_heavy || is_light)
-            && survey.is_whole
-            && survey.nodes[taker].is_present
-            && is_measured(from)
-            && is_measured(to);
-        if !(is_new || is_uneven) || to.shards.len() >= shards_max(self.map) {
+        let is_uneven = (is_heavy || is_light) && survey.is_whole && survey.nodes[taker].is_present;
+        // A node may have few shards because they are costly, which a new director does not know at first.
+        if !(is_new || is_uneven) || to.shards.len() >= shards_max(self.map) || !is_measured(from) || !is_measured(to) {
             return None;
         }
         let ranked = from.shards.iter().filter_map(|&at| {

@@ -10,8 +10,8 @@ use crate::owner::can_split_after;
 use lanternfall_model::{Code, Error, NodeId, ShardId, ShardInfo, ShardMap, Slot};
 use std::cmp::Reverse;
 
-/// No shard splits whose home has this many, and no node is lent more.
-pub const SHARDS_MAX: usize = 64;
+/// No shard splits whose home has this many.
+const SHARDS_MAX: usize = 64;
 /// Every shard costs its node something, so a mild unevenness may use only this many.
 const SHARDS_FOR_EVENNESS: usize = 12;
 /// In a cluster with much data, shards grow larger so that each node has between this many and twice as many.

@@ -1,6 +1,6 @@
 //! What each node and machine carries at the time of one plan, counting the changes that are under way as done.
 
-use super::{Director, Resources, report_interval};
+use super::{Director, Resources, report_interval, shards_max};
 use crate::Strain;
 use crate::intake::LATE;
 use lanternfall_model::{Map, Micros, NodeId, SECOND, ShardMap};
@@ -107,7 +107,8 @@ impl<'a> Survey<'a> {
             let silent = cost.filter(|_| owner.is_some()).into_iter().flat_map(|cost| &cost.silent);
             absent.extend(silent.filter(|node| !is_late(**node)));
             let carrier = if is_under_way { goal } else { owner.unwrap_or(preferred) };
-            let carrier = position(map, carrier).or(position(map, preferred)).expect("the map lists its members");
+            let carrier =
+                position(map, carrier).or_else(|| position(map, preferred)).expect("the map lists its members");
             let (cpu, bytes) = cost.map_or((None, 0), |cost| (cost.cpu, cost.bytes));
             let weight = Weight { cpu: cpu.unwrap_or(0), bytes, carrier, is_measured: cpu.is_some() };
             nodes[carrier].cpu += weight.cpu;
@@ -193,10 +194,11 @@ impl<'a> Survey<'a> {
         self.mean_bytes.midpoint(self.resources.data_bytes()).max(self.mean_bytes + self.mean_bytes / 16)
     }
 
-    /// Whether the node has the memory and a place for one more shard of this size.
+    /// Whether the node has the memory and a place for one more shard of this size. It may borrow past the bound on homes, or
+    /// nothing could be lent once every node is at that.
     pub fn has_room(&self, node: usize, bytes: u64) -> bool {
         let node = &self.nodes[node];
-        node.shards.len() < super::splits::SHARDS_MAX && node.bytes + bytes <= self.most_bytes()
+        node.shards.len() < shards_max(self.map) * 3 / 2 && node.bytes + bytes <= self.most_bytes()
     }
 
     pub fn describe(&self, node: usize) -> String {

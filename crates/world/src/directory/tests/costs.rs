@@ -40,7 +40,7 @@ fn two_thousand_nodes_with_skewed_regions_are_even_within_a_minute() {
         model.run(60);
         model.decisions.clear();
         model.run(60);
-        assert!(model.decisions.len() < loans / 10 && worst_percent(&model) <= 130, "{:#?}", model.decisions);
+        assert!(model.decisions.len() < 20 && worst_percent(&model) <= 130, "{:#?}", model.decisions);
     }
 }
 
@@ -191,4 +191,51 @@ fn an_heir_that_is_overloaded_passes_a_shard_on_and_gets_it_back() {
         "{:#?}",
         model.decisions
     );
+}
+
+#[test]
+fn a_new_director_moves_no_copy_before_it_knows_the_costs() {
+    let mut model = Model::new(32, 200, 1);
+    model.set(|region, founder, _| region.cpu = CORE / 200 * if founder <= 12 { 90 } else { 10 } / 100);
+    model.run(300);
+    assert!(model.count(Step::Move) > 0);
+    model.decisions.clear();
+    model.replace_director();
+    model.run(30);
+    assert_eq!(model.count(Step::Move), 0, "{:#?}", model.decisions);
+}
+
+#[test]
+fn shards_are_still_lent_when_every_node_is_at_the_bound() {
+    let mut model = Model::new(4, 4_000, 1);
+    model.resources = Resources::of(1 << 40, 2 * MB);
+    model.set(|region, _, _| region.bytes = MB);
+    model.run(200);
+    model.set(|region, founder, _| region.cpu = if founder == 3 { 3 * CORE / 2 / 4_000 } else { 0 });
+    assert!(most(&model)[0] > CORE);
+    model.run(10);
+    assert!(most(&model)[0] < 3 * CORE / 4, "{:?}", most(&model));
+}
+
+#[test]
+fn no_heir_is_dealt_more_data_than_it_can_hold_however_the_cpu_lies() {
+    let mut model = Model::new(4, 4_000, 1);
+    let memory = (4 << 30) - (256 << 20);
+    model.resources = Resources::of(memory, memory / 30);
+    // Two small regions of each node have all its CPU.
+    let mut seen = [0; 5];
+    model.set(|region, founder, _| {
+        seen[founder as usize] += 1;
+        let is_hot = [500, 2_500].contains(&seen[founder as usize]);
+        (region.cpu, region.bytes) = (if is_hot { CORE / 4 } else { 0 }, memory * 41 / 100 / 4_000);
+    });
+    model.run(120);
+    for node in 1..=4 {
+        model.dead = [node].into_iter().collect();
+        model.run(1);
+        let percent = 100 * most(&model)[1] / memory;
+        assert!(percent < 59, "{percent}% without node {node}");
+        model.dead.clear();
+        model.run(120);
+    }
 }

@@ -136,7 +136,7 @@ impl Model {
         for _ in 0..seconds * SECOND / WINDOW {
             self.now += WINDOW;
             self.follow_map();
-            self.report();
+            self.report(usize::MAX);
             if self.director.is_due(self.now) {
                 self.plan();
             }
@@ -171,11 +171,13 @@ impl Model {
         }
     }
 
-    fn report(&mut self) {
+    /// Ends each live node's window. Only the first `nodes` of them may report.
+    fn report(&mut self, nodes: usize) {
         let mut owned = Map::<NodeId, Vec<&ShardInfo>>::default();
         self.map.shards.iter().for_each(|info| owned.entry(self.shards[&info.id].owner).or_default().push(info));
         let mut random = self.random.fork();
-        for node in self.map.nodes.iter().map(|node| node.id).filter(|node| !self.dead.contains(node)) {
+        let live = self.map.nodes.iter().map(|node| node.id).filter(|node| !self.dead.contains(node));
+        for (rank, node) in live.enumerate() {
             let own = owned.remove(&node).unwrap_or_default();
             let (asked, core) = (own.iter().map(|info| self.cost_of(info)[0]).sum::<u64>(), self.resources.core);
             let delay = if asked > core { 100 * MS } else { MS };
@@ -198,6 +200,9 @@ impl Model {
                 if bytes > self.resources.split_bytes / 4 * 3 {
                     costs.last_mut().expect("just added").by_bytes = self.profile(info, 1, &mut random);
                 }
+            }
+            if rank >= nodes {
+                continue;
             }
             let last = self.reported.entry(node).or_default();
             let is_news = |(new, old): (&ShardCost, &ShardCost)| {
@@ -234,9 +239,12 @@ impl Model {
         self.map = ShardMap { version: new.version + 1, ..new };
     }
 
-    /// Every node reports to a new director at once.
+    /// A new director plans when the first report comes, and the other nodes report a moment later.
     pub fn replace_director(&mut self) {
         self.director = Director::default();
         self.reported.clear();
+        self.now += WINDOW;
+        self.report(1);
+        self.plan();
     }
 }

@@ -14,6 +14,8 @@ pub struct Held {
     pub all: usize,
     /// The part of `lasting` that they had when they came under their budgets, as by a restore.
     pub opened: usize,
+    /// It changes when a shard comes or goes.
+    pub fingerprint: u64,
 }
 
 /// How much more all of the node's shards may take together. As in a shard, a holder may have three times what stays free.
@@ -32,32 +34,61 @@ impl Default for NodeRoom {
     }
 }
 
+/// Follows one set of a node's shards. Work that is under way must still end when shards have come that take the set past
+/// its bound, so the room for that work lies above what they brought.
+#[derive(Default)]
+struct Bound {
+    last: Held,
+    /// What has come with shards, as far as it takes the lasting bytes into the reserve.
+    excess: usize,
+}
+
+/// Those of the shards that the map gives a node, and of all that it owns.
+#[derive(Default)]
+pub struct NodeBounds {
+    own: Bound,
+    whole: Bound,
+}
+
 impl Held {
     pub fn add(&mut self, other: Held) {
         self.lasting += other.lasting;
         self.all += other.all;
         self.opened += other.opened;
-    }
-
-    /// What is left of `bytes`. Work that is under way must end in shards that came too large, so its room lies above those.
-    fn left_of(self, bytes: u64, resources: &Resources) -> usize {
-        let excess = self.opened.saturating_sub((bytes - resources.reserve_bytes()) as usize);
-        (bytes as usize + excess).saturating_sub(self.all)
+        self.fingerprint = self.fingerprint.wrapping_add(other.fingerprint);
     }
 }
 
-impl NodeRoom {
-    /// For the shards that the map gives this node, and for those that it has inherited. `whole` is what both hold.
-    pub fn of(own: Held, whole: Held, resources: &Resources) -> [NodeRoom; 2] {
+impl Bound {
+    /// What is left of `bytes`. Only what shards bring counts as excess, so no series of splits or loans raises the bound.
+    fn follow(&mut self, held: Held, bytes: u64, resources: &Resources) -> usize {
+        let last = std::mem::replace(&mut self.last, held);
+        if held.fingerprint != last.fingerprint {
+            self.excess = (self.excess + held.lasting).saturating_sub(last.lasting);
+        }
+        let past_reserve = |lasting: usize| lasting.saturating_sub((bytes - resources.reserve_bytes()) as usize);
+        self.excess = self.excess.min(past_reserve(held.lasting));
+        (bytes as usize + self.excess.max(past_reserve(held.opened))).saturating_sub(held.all)
+    }
+}
+
+impl NodeBounds {
+    /// The rooms of the shards that the map gives this node, and of those that it has inherited. `whole` is what both hold.
+    pub fn follow(&mut self, own: Held, whole: Held, resources: &Resources) -> [NodeRoom; 2] {
         let left = |bytes: u64, held: usize| (bytes as usize).saturating_sub(held);
-        let all = whole.left_of(resources.ceiling_bytes(), resources);
-        let data = left(resources.ceiling_bytes() - resources.reserve_bytes(), whole.lasting);
+        let all = self.whole.follow(whole, resources.ceiling_bytes(), resources);
+        let data = left(resources.inherited_bytes(), whole.lasting);
         let of_own = NodeRoom {
             data: data.min(left(resources.data_bytes(), own.lasting)),
             operators_data: data.min(left(resources.own_bytes() - resources.reserve_bytes(), own.lasting)),
-            all: all.min(own.left_of(resources.own_bytes(), resources)),
+            all: all.min(self.own.follow(own, resources.own_bytes(), resources)),
         };
         [of_own, NodeRoom { data, operators_data: data, all }]
+    }
+
+    /// The lasting bytes of the shards that the map gives this node.
+    pub fn own_data_bytes(&self) -> usize {
+        self.own.last.lasting
     }
 }
 
