@@ -767,4 +767,7 @@ Another reader, who wrote none of them, read the changes that came with sites, r
 | `hot_shards_on_one_node_are_spread_a_swap_at_a_time` | It required no move in the first minute, and four shards on every node. It is now `..._with_no_copy`, which requires the same load on the busiest node, nearly all of the gain within 6 s, and no new home. |
 | The planner's other tests | Their reports now carry a cost of 20 µs for each request. Their assertions are the same. |
 | `a_slow_machine_lends_its_shards_and_one_that_paused_keeps_them` | It looks for the new wording of the line in the log |
-| The seeds with `has_heat` | They waited 63 s, and then required a swap within 8 s of 10,000 requests a shard. They now scale the cores down, and require a loan within 4 s. |
+| The seeds with `has_heat` | They waited 63 s, and then required a swap within 8 s of 10,000 requests a shard. They now scale the cores down, and require a loan within 4 s. In two seeds of three the other members are busy too, so that the storm still begins as copies move. |
+| `data_in_one_shard_grows_to_a_third_of_all_memory_and_a_node_can_then_fail` | It gave each restarted node 15 s, and failed the next before all of the first's shards were back. It now waits for those. Its limit of 62% is unchanged. |
+
+An independent review found the first three as strict as before. The seeds with `has_heat` had lost their storms during a move, and have them again.

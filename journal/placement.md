@@ -46,7 +46,11 @@ When load reaches all nodes at once, the first to report looks hot. So even an o
 | Passed shards can return like any other | 206 moves in an hour, where the test allows 126 | They stay away while their machine has its share, and a relapse lends only half. |
 | An overloaded heir is a slow machine | It was shunned for a minute after each restart of its neighbour. | The rule for heat has the first try. |
 | A node at 70% of a core may split at once | A rolling restart split shards for good. | Only a node that suffers does, and never for an inherited shard otherwise. |
+| A node's wait may start again whenever a report is under the limit | Chance decided when a node at the limit was relieved. Of 2,000 nodes' decisions, 33 to 39 came in the third minute, where the test allows 19. | The wait goes on until the node is halfway to its ease. That leaves 19. |
+| An heir in the story of a full cluster may reach 67% | The limit was raised for a run that had 66%. But that run failed a node while seven of the last one's shards were still away. | The story waits for them, and allows 62% again. |
 | Heirs should be compared with their own load | An even load that came and went changed the map, and a full node's heir got over 62% of its memory. | Only the bequests are compared, in two reviews in a row. |
+
+A review found [five more faults](bugs/README.md), numbered 8901 to 8905.
 
 A reign has six bits for its shard's splits, which splits for joiners could never fill. Splits by hand can, so the director stops at 63.
 
@@ -66,10 +70,17 @@ The model of a cluster has the real director, meters and reports. One region in 
 
 | Nodes; regions for each | The busiest, against the mean | After a minute | Splits; loans; moves |
 |---|---|---|---|
-| 2,000; 200 | 2.75 | 1.27 | 82; 901; 92 |
-| 2,000; 1,000 | 1.56 | 1.25 | 19; 175; 2 |
+| 2,000; 200 | 2.75 | 1.26 | 99; 967; 90 |
+| 200; 1,000 | 1.40 | 1.22 | 3; 25; 0 |
 
-Those figures leave out a node of whose load one region has four fifths. The longest plan took 40 ms in the debug build, on the director's core.
+Those figures leave out a node of whose load one region has four fifths.
+Under a load that does not change, the first case still has 12 to 19 decisions a minute for a few minutes, as nodes at the limit cross it.
+
+## What a plan costs
+
+A plan runs on the director's core, so the events of that node's shards wait for it. For 2,000 nodes there is at most one a second, and it takes 12 to 26 ms in a debug build on a busy host.
+Nearly all of that visits each of the 8,000 shards: 2 ms to note who is involved, 3 to copy the map, 5 for the survey, and 3 to 10 to compare members. Choosing what to do takes under 3 ms.
+So tuning will not remove the wait. The plan must leave the core, or the survey must be kept up as reports come. Neither is built.
 
 ## In the simulator
 

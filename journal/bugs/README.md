@@ -618,3 +618,9 @@ Up to 94 they are the bugs of 62b93f0, ranked within their kinds. Those from 100
 | [9300](9300-a-restore-across-the-finish-changes-keys.md) | A restore across the finish of an upgrade gave a timer's kept emits new keys | Fixed |
 | [8402](8402-roll-calls-without-end.md) | Roll calls multiplied without end | Fixed |
 | [9000](9000-a-closing-view-passes-an-older-write.md) | A closing view passed an older handler's last write | Fixed |
+| [8900](8900-a-narrow-shard-has-no-address.md) | A backup or a listing never ended if a shard had one slot | Fixed |
+| [8901](8901-a-new-home-refuses-every-waiting-handler.md) | A failed node's shards stopped all waiting handlers at their new homes | Fixed |
+| [8902](8902-an-heir-is-dealt-too-much-data.md) | An heir was dealt more data than it can hold | Fixed |
+| [8903](8903-a-new-director-undoes-moves.md) | A new director moved shards back to hot nodes | Fixed |
+| [8904](8904-nothing-is-lent-at-the-bound.md) | Nothing was lent once every node had 64 shards | Fixed |
+| [8905](8905-a-split-by-hand-before-the-finish.md) | A shard could be split by hand before an upgrade's finish | Fixed |
