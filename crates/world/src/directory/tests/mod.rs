@@ -390,3 +390,21 @@ fn a_shard_that_cannot_shrink_onto_two_dead_members_is_given_others() {
     assert!(map.shards[1..].iter().all(|shard| !shard.members.contains(&4)));
     assert_ne!(map.shards[0].members, [1, 3, 4, 5], "stranded");
 }
+
+#[test]
+fn a_shard_splits_only_when_its_last_split_or_move_is_done() {
+    let founding = ShardMap::founding((1..=5).map(|id| node(id, id, 0)).collect(), 1);
+    let done = settled(&founding, &founding.shards[0], 0);
+    let reports = [
+        (ShardReport { is_changing: true, ..done.clone() }, 5),
+        (ShardReport { voters: founding.shards[1].members.clone(), ..done.clone() }, 5),
+        (ShardReport { last_slot: founding.shards[2].first_slot - 1, ..done.clone() }, 5),
+        (done, 6),
+    ];
+    for (report, shards) in reports {
+        let (mut director, mut map) = (Director::default(), founding.clone());
+        director.hear(1, Report { shards: vec![report.clone()], ..Report::default() }, &map, 0);
+        director.isolate(&mut map, 7).unwrap();
+        assert_eq!(map.shards.len(), shards, "{report:?}");
+    }
+}
