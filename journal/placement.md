@@ -85,4 +85,9 @@ So tuning will not remove the wait. The plan must leave the core, or the survey 
 ## In the simulator
 
 Of the seeds up to 600, the 120 whose number can draw crowds kept every promise. They had 7 splits for heat, 235 for size and 70 by hand, with 213 faults aimed at them, and 47 loans and 32 moves for size.
-A storm is too short for a move for heat, which only the model takes. No mistake has been planted in these mechanisms yet.
+A storm was too short for a move for heat. So seeds now shorten the director's waits too, and some make a hot node's members busy. Of 827 later seeds, which had 44 splits and 8 moves for heat, three fail: 9200033, 9200112 and 9200345.
+
+| Planted mistake | Found by |
+|---|---|
+| No floor under which a node's CPU is harmless | The checker `placement`, in seed 7 |
+| A shard splits before its last split or move is done | None of 22 seeds with splits for size, nor the model. `a_shard_splits_only_when_its_last_split_or_move_is_done` was written for it. |
