@@ -18,7 +18,7 @@ use std::time::{Duration, Instant};
 
 /// How long a large cluster's overview is served again, however many consoles are open.
 const OVERVIEW_LIFE: Duration = Duration::from_secs(2);
-/// A node that has started is ready without its own shards once it has waited this long for them.
+/// A node that has started is ready without its own shards once none of them has come back for this long.
 const RETURN_PATIENCE: Duration = Duration::from_secs(10);
 
 /// Counts are totals since the node started.
@@ -217,6 +217,17 @@ pub async fn service(State(gateway): Shared) -> Answer<Json<Value>> {
     Ok(Json(json!({})))
 }
 
+/// The fewest of this node's shards that have been away since it caught up, and when they became so few.
+#[derive(Default)]
+pub struct Returns(Option<(usize, Instant)>);
+
+impl Returns {
+    fn is_worth_waiting(&mut self, away: usize, now: Instant) -> bool {
+        self.0.take_if(|(fewest, _)| away < *fewest);
+        now < self.0.get_or_insert((away, now)).1 + RETURN_PATIENCE && away > 0
+    }
+}
+
 pub async fn readiness(State(gateway): Shared) -> Answer<Json<Value>> {
     let Status { node, why_unready, map, owned, .. } = gateway.status().await?;
     if let Some(cause) = why_unready {
@@ -224,7 +235,8 @@ pub async fn readiness(State(gateway): Shared) -> Answer<Json<Value>> {
     }
     // A rolling restart that went on before then would heap several machines' shards on one.
     let is_away = |shard: &ShardInfo| shard.members[0] == node && owned.iter().all(|own| own.shard != shard.id);
-    if gateway.caught_up_at.get_or_init(Instant::now).elapsed() < RETURN_PATIENCE && map.shards.iter().any(is_away) {
+    let away = map.shards.iter().filter(|shard| is_away(shard)).count();
+    if gateway.returns.lock().expect("no holder panics").is_worth_waiting(away, Instant::now()) {
         Err(Code::Refused.because("this node is taking its shards back"))?;
     }
     Ok(Json(json!({})))
@@ -234,6 +246,15 @@ pub async fn readiness(State(gateway): Shared) -> Answer<Json<Value>> {
 mod tests {
     use super::*;
     use lanternfall_model::NodeInfo;
+
+    #[test]
+    fn a_node_waits_for_its_shards_as_long_as_they_keep_coming() {
+        let (mut returns, start) = (Returns::default(), Instant::now());
+        let mut waits = |away, second| returns.is_worth_waiting(away, start + Duration::from_secs(second));
+        assert!(waits(32, 0) && waits(20, 8) && waits(2, 16) && waits(2, 25));
+        assert!(!waits(2, 26), "shards that cannot come must not stop a rolling restart");
+        assert!(!waits(0, 30) && !waits(1, 41), "a later handover is no part of the start");
+    }
 
     #[test]
     fn a_shard_is_listed_as_doubled_if_there_are_machines_enough() {

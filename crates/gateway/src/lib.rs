@@ -105,8 +105,7 @@ struct Gateway {
     sessions: sessions::Sessions,
     gatherer: gather::Gatherer,
     overview: cluster::Overview,
-    /// When a probe first found the node caught up.
-    caught_up_at: std::sync::OnceLock<std::time::Instant>,
+    returns: std::sync::Mutex<cluster::Returns>,
     latency: latency::Latency,
     errors: metrics::HttpErrors,
     reach: reach::Reach,
@@ -151,7 +150,7 @@ pub async fn serve(listener: std::net::TcpListener, config: Config, inquiries: R
     let gateway = Gateway {
         gatherer: Default::default(),
         overview: Default::default(),
-        caught_up_at: Default::default(),
+        returns: Default::default(),
         latency: Default::default(),
         errors: Default::default(),
         reach: Default::default(),

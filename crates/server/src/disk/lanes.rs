@@ -15,6 +15,7 @@ pub struct Lanes {
     bulk: mpsc::Sender<DiskJob>,
     code_reads: mpsc::Sender<DiskJob>,
     code_writes: mpsc::Sender<DiskJob>,
+    plans: mpsc::Sender<DiskJob>,
     folder: Folder,
     mailer: Mailer,
     /// Unless the kernel refuses one.
@@ -44,6 +45,7 @@ impl Lanes {
             bulk: lane("disk-bulk", None)?,
             code_reads: lane("code-reads", None)?,
             code_writes: lane("code-writes", None)?,
+            plans: lane("plans", None)?,
             folder: folder.clone(),
             mailer: mailer.clone(),
             ring,
@@ -70,6 +72,7 @@ impl Lanes {
             Lane::Bulk => &self.bulk,
             Lane::CodeReads => &self.code_reads,
             Lane::CodeWrites => &self.code_writes,
+            Lane::Plans => &self.plans,
             // A thread that ends also leaves the ledger's memory to the core's own heap.
             Lane::Load => {
                 let (folder, mailer) = (self.folder.clone(), self.mailer.clone());

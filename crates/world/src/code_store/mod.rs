@@ -195,7 +195,7 @@ impl CodeStore {
     }
 
     pub fn handle_report(&mut self, report: Box<dyn Any + Send>, link: &mut Link) {
-        match *report.downcast().expect("only the store of code has errands") {
+        match *report.downcast().expect("any errand but a plan is the store's") {
             Report::Written(batch) => {
                 self.packs.note_written(batch, link);
                 self.keep_promises(link);

@@ -1,7 +1,7 @@
 //! One plan in the making. Every change of a shard's place goes through here, and leaves its reason.
 
 use super::survey::Survey;
-use super::{Director, Loan, Placed};
+use super::{Loan, Placed, Planner};
 use lanternfall_model::{MAP_OBJECT, Micros, ShardId, ShardMap, Slot};
 use serde::{Deserialize, Serialize};
 
@@ -31,7 +31,7 @@ pub struct Decision {
 }
 
 pub struct Draft<'a> {
-    pub director: &'a mut Director,
+    pub planner: &'a mut Planner,
     /// It has the map that the plan began with. Positions are the same in both maps until the cuts are made.
     pub survey: Survey<'a>,
     pub map: &'a mut ShardMap,
@@ -42,11 +42,11 @@ pub struct Draft<'a> {
 impl Draft<'_> {
     fn note(&mut self, at: usize, step: Step, what: &str, cause: &str) {
         let shard = self.map.shards[at].id;
-        self.director.decisions.push(Decision { shard, step, why: format!("shard {shard} {what}, because {cause}") });
+        self.planner.decisions.push(Decision { shard, step, why: format!("shard {shard} {what}, because {cause}") });
     }
 
     fn place(&mut self, at: usize, node: usize, loan: Option<Loan>) {
-        self.director.placed.insert(self.map.shards[at].id, Placed { at: self.survey.now, loan });
+        self.planner.placed.insert(self.map.shards[at].id, Placed { at: self.survey.now, loan });
         self.survey.shift(at, node);
     }
 
@@ -55,23 +55,23 @@ impl Draft<'_> {
     }
 
     pub(super) fn loan_of(&self, at: usize) -> Option<Loan> {
-        self.director.placed.get(&self.map.shards[at].id)?.loan
+        self.planner.placed.get(&self.map.shards[at].id)?.loan
     }
 
     /// Whether the shard has had its place for this long.
     pub fn has_rested(&self, at: usize, span: Micros) -> bool {
-        self.director.placed.get(&self.map.shards[at].id).is_none_or(|it| self.survey.now >= it.at + span)
+        self.planner.placed.get(&self.map.shards[at].id).is_none_or(|it| self.survey.now >= it.at + span)
     }
 
     /// Whether the shard is as the map says, and this plan has left it alone so far.
     pub fn is_untouched(&self, at: usize) -> bool {
-        self.director.is_settled(self.map, at) && self.cuts.iter().all(|(cut, _)| *cut != at)
+        self.planner.is_settled(self.map, at) && self.cuts.iter().all(|(cut, _)| *cut != at)
     }
 
     /// The same, with its carrier as its owner.
     pub fn is_steady(&self, at: usize) -> bool {
         let carrier = self.survey.nodes[self.survey.shards[at].carrier].id;
-        self.is_untouched(at) && self.director.shards[&self.map.shards[at].id].by == carrier
+        self.is_untouched(at) && self.planner.shards[&self.map.shards[at].id].by == carrier
     }
 
     /// A new director knows nothing at first, so its shard is the last to move.

@@ -69,7 +69,7 @@ impl Draft<'_> {
     }
 
     pub fn relieve_hot_nodes(&mut self) {
-        let (now, old) = (self.survey.now, std::mem::take(&mut self.director.heat.over_since));
+        let (now, old) = (self.survey.now, std::mem::take(&mut self.planner.heat.over_since));
         // A report that dips just under the limit does not start a node's wait again, or chance would decide when it ends.
         let is_over = |node: &usize| {
             let (Carrier { id, cpu, .. }, (limit, ease)) = (&self.survey.nodes[*node], self.limits_of(*node));
@@ -80,7 +80,7 @@ impl Draft<'_> {
         for node in hot {
             let id = self.survey.nodes[node].id;
             let since = old.get(&id).copied().unwrap_or(now);
-            self.director.heat.over_since.insert(id, since);
+            self.planner.heat.over_since.insert(id, since);
             let lasted = (now - since) * 100 / self.survey.resources.wait_percent;
             if lasted >= if self.is_urgent(node) { URGENT_WAIT } else { MILD_WAIT } {
                 self.lend_from(node);
@@ -133,7 +133,7 @@ impl Draft<'_> {
     fn stir(&mut self, nodes: [usize; 2]) {
         for node in nodes {
             let address = self.survey.machines[self.survey.nodes[node].machine].address;
-            self.director.heat.stirred_at.insert(address.into(), self.survey.now);
+            self.planner.heat.stirred_at.insert(address.into(), self.survey.now);
         }
     }
 
@@ -188,7 +188,7 @@ impl Draft<'_> {
     fn best_cut(&self, node: usize, need: Need, taker_of: impl Fn(usize) -> Option<usize>) -> Option<(usize, u32)> {
         let cpu = self.survey.nodes[node].cpu;
         let ranked = self.survey.nodes[node].shards.iter().filter_map(|&at| {
-            let cut = self.director.costs.get(&self.map.shards[at].id)?.by_cpu.cut?;
+            let cut = self.planner.costs.get(&self.map.shards[at].id)?.by_cpu.cut?;
             let [lower, upper] = cut.parts(self.survey.shards[at].cpu);
             let (part, other) = (lower.min(upper), self.survey.nodes[taker_of(at)?].cpu);
             (part >= cpu / 20 && helps(cpu, part, other) && self.may_cut(at, cut.slot, need))

@@ -37,7 +37,7 @@ impl Bequest {
 
 impl Draft<'_> {
     pub fn review_heirs(&mut self) {
-        let heirs = &mut self.director.heirs;
+        let heirs = &mut self.planner.heirs;
         if self.survey.now < heirs.next_round || !self.survey.is_whole {
             return;
         }
@@ -58,7 +58,7 @@ impl Draft<'_> {
 
     fn deal(&mut self, node: usize) {
         let (survey, owner) = (&self.survey, &self.survey.nodes[node]);
-        let was_doubted = self.director.heirs.doubted.remove(&owner.id);
+        let was_doubted = self.planner.heirs.doubted.remove(&owner.id);
         let is_in_place = |at: &usize| {
             let members = &self.map.shards[*at].members;
             self.is_steady(*at) && members[0] == owner.id && survey.others(*at).count() == members.len() - 1
@@ -104,7 +104,7 @@ impl Draft<'_> {
         if was_doubted {
             deal.into_iter().for_each(|(at, heir)| self.map.shards[at].members[1..].sort_by_key(|it| *it != heir));
         } else {
-            self.director.heirs.doubted.insert(owner.id);
+            self.planner.heirs.doubted.insert(owner.id);
         }
     }
 }

@@ -5,7 +5,7 @@
 //! reports what is. No event and no failover waits for any of this, so with the directory down only changes stall.
 //!
 //! Shards are placed by what they cost (`costs`). Each plan (`planner`) begins with a `survey` of what the nodes carry, and
-//! `homes`, `splits`, `heat`, `slow` and `heirs` then change its `draft` in turn.
+//! `homes`, `splits`, `heat`, `slow` and `heirs` then change its `draft` in turn. All of that runs away from the core (`planning`).
 
 mod bans;
 mod costs;
@@ -18,6 +18,7 @@ mod labels;
 mod layout;
 mod paged;
 mod planner;
+mod planning;
 mod register;
 mod rows;
 mod saving;
@@ -39,6 +40,7 @@ pub use layout::{
     drain, drain_all, http_address, is_doubled_without, is_zone_awaited, join, known_at, relocate, shards_bound_for,
     stand_ins,
 };
+pub use planning::{Plan, Planning};
 pub use register::{NOT_KNOWN_LIVE, Register, TOKENS_ID};
 pub use rows::deal as deal_rows;
 pub use saving::{HeldAnswer, Saving, lists_to_read};
@@ -49,7 +51,7 @@ pub use upgrade::upgrade;
 
 use crate::{DiskState, Report, ShardReport, Strain};
 use lanternfall_model::directory::Directory;
-use lanternfall_model::{Map, Micros, Name, NodeId, SECOND, ShardId, ShardMap};
+use lanternfall_model::{Map, Micros, Name, NodeId, SECOND, Set, ShardId, ShardMap};
 
 pub const MAP_ID: Name = Name::new_static(lanternfall_model::MAP_OBJECT);
 
@@ -95,9 +97,16 @@ pub struct Director {
     pub saving: Saving,
     /// In format 8, the register of tokens as rows, once it has been read.
     pub token_rows: Option<TokenRows>,
-    shards: Map<ShardId, Observed>,
+    /// The shards whose owners have reported.
+    founded: Set<ShardId>,
     /// The commit index that each shard's owner last named, or a higher one that a member has named since.
     committed: Map<ShardId, u64>,
+}
+
+/// What plans go by: the nodes' reports, and what earlier plans have done.
+#[derive(Default)]
+pub struct Planner {
+    shards: Map<ShardId, Observed>,
     heard: Map<NodeId, Heard>,
     costs: Map<ShardId, ShardCost>,
     placed: Map<ShardId, Placed>,
@@ -108,17 +117,22 @@ pub struct Director {
     next_plan: Option<Micros>,
     /// The reasons for the changes that have been planned, until its owner takes them.
     pub decisions: Vec<Decision>,
+    /// The same for the nodes that plans have found down.
+    pub rebuilds: Vec<String>,
 }
 
 impl Director {
     /// Only owners report, so all of them have been founded.
     pub fn has_heard_every_shard(&self, map: &ShardMap) -> bool {
-        self.shards.len() >= map.shards.len() && map.shards.iter().all(|shard| self.shards.contains_key(&shard.id))
+        self.founded.len() >= map.shards.len() && map.shards.iter().all(|shard| self.founded.contains(&shard.id))
     }
 
     /// Gives the shards in which the node's copy is behind what is known, and their commit indexes.
     pub fn compare_commits(&mut self, report: &Report) -> Vec<(ShardId, u64)> {
-        report.shards.iter().for_each(|owned| _ = self.committed.remove(&owned.shard));
+        for owned in &report.shards {
+            self.founded.insert(owned.shard);
+            self.committed.remove(&owned.shard);
+        }
         let ahead = |&(shard, index): &(ShardId, u64)| {
             let known = self.committed.entry(shard).or_default();
             *known = index.max(*known);
@@ -126,7 +140,9 @@ impl Director {
         };
         report.committed.iter().filter_map(ahead).collect()
     }
+}
 
+impl Planner {
     /// `costs` are those of the report's shards, in the same order.
     pub fn handle_report(&mut self, from: NodeId, report: Report, costs: Vec<ShardCost>, map: &ShardMap, now: Micros) {
         self.heard.insert(from, Heard { at: now, strain: report.strain, disk: report.disk });

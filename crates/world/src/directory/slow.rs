@@ -101,12 +101,12 @@ impl Survey<'_> {
 
 impl Draft<'_> {
     pub fn is_swamped(&self) -> bool {
-        self.survey.now < self.director.slowness.swamped_until
+        self.survey.now < self.planner.slowness.swamped_until
     }
 
     /// Whether a machine must get no shard but from `relieve_slow_machines`. An urgent need does not wait on a mere guess.
     pub fn is_shunned(&self, machine: usize, is_urgent: bool) -> bool {
-        let lender = self.director.slowness.lenders.get(self.survey.machines[machine].address);
+        let lender = self.planner.slowness.lenders.get(self.survey.machines[machine].address);
         lender.is_some_and(|lender| !(is_urgent && lender.stage == Stage::Recalled))
     }
 
@@ -114,7 +114,7 @@ impl Draft<'_> {
     pub fn is_kept_away(&self, at: usize) -> bool {
         let (machine, mean) = (self.survey.nodes[self.home_of(at)].machine, self.survey.mean_cpu);
         self.loan_of(at) == Some(Loan::ForSlowness)
-            && !self.director.slowness.lenders.is_empty()
+            && !self.planner.slowness.lenders.is_empty()
             && !self.is_shunned(machine, true)
             && self.survey.cpu_per_node(machine, 0) >= (mean - mean / 32).max(CPU_MIN)
     }
@@ -130,13 +130,13 @@ impl Draft<'_> {
         let is_known = it.is_pressed || self.is_shunned(machine, true);
         // `heat` has the first try at a machine that is only busy.
         let is_hot = |node: &usize| {
-            self.director.heat.over_since.get(&survey.nodes[*node].id).is_some_and(|at| survey.now < *at + WAKE)
+            self.planner.heat.over_since.get(&survey.nodes[*node].id).is_some_and(|at| survey.now < *at + WAKE)
         };
         it.strain.delay > if is_known { survey.calm_delay() } else { survey.slow_delay() }
             && self.cpu_with(machine, lent) >= CPU_MIN
             && !survey.does_more_than(it, HOT_PERCENT)
             && !(survey.cpu_per_node(machine, 0) > survey.mean_cpu * BUSY_PERCENT / 100 && it.nodes.iter().any(is_hot))
-            && !self.director.heat.stirred_at.contains_key(it.address)
+            && !self.planner.heat.stirred_at.contains_key(it.address)
     }
 
     pub fn relieve_slow_machines(&mut self) {
@@ -144,21 +144,21 @@ impl Draft<'_> {
         let present = Vec::from_iter((0..survey.machines.len()).filter(|at| !survey.machines[*at].nodes.is_empty()));
         let full = survey.machines.iter().filter(|machine| machine.strain.is_full).count();
         if full > 1 && 3 * full > present.len() {
-            self.director.slowness.swamped_until = now + WAKE;
+            self.planner.slowness.swamped_until = now + WAKE;
         }
-        self.director.heat.stirred_at.retain(|_, at| now < *at + WAKE);
-        self.director.slowness.borrowed_at.retain(|_, at| now < *at + WAKE);
+        self.planner.heat.stirred_at.retain(|_, at| now < *at + WAKE);
+        self.planner.slowness.borrowed_at.retain(|_, at| now < *at + WAKE);
         let (suspects, can_compare) =
-            (std::mem::take(&mut self.director.slowness.suspects), present.len() >= MACHINES_MIN);
+            (std::mem::take(&mut self.planner.slowness.suspects), present.len() >= MACHINES_MIN);
         let lent = self.loans_by_machine();
         for machine in present {
             let lent = lent.get(&machine).map_or(&[][..], Vec::as_slice);
             let address = self.survey.machines[machine].address;
             let suspected_at =
                 (can_compare && self.is_slow(machine, lent)).then(|| suspects.get(address).map_or(now, |at| *at));
-            self.director.slowness.suspects.extend(suspected_at.map(|at| (address.into(), at)));
+            self.planner.slowness.suspects.extend(suspected_at.map(|at| (address.into(), at)));
             let is_unwell = suspected_at.is_some() || self.is_swamped();
-            if let Some(lender) = self.director.slowness.lenders.get_mut(address).filter(|_| is_unwell) {
+            if let Some(lender) = self.planner.slowness.lenders.get_mut(address).filter(|_| is_unwell) {
                 lender.slow_at = now;
             }
             match suspected_at {
@@ -197,7 +197,7 @@ impl Draft<'_> {
     fn shed(&mut self, machine: usize, suspected_for: Micros) {
         let (now, usual) = (self.survey.now, self.survey.usual.delay);
         let Machine { address, strain, is_pressed, .. } = self.survey.machines[machine];
-        let lender = self.director.slowness.lenders.get(address);
+        let lender = self.planner.slowness.lenders.get(address);
         // The wait shrinks over the last third of the way to `LATE`, so that a millisecond does not decide between the two.
         let margin = if is_pressed { 0 } else { (usual + LATE).saturating_sub(strain.delay) };
         let suspicion = (MILD_SUSPICION * 3 * margin / LATE).clamp(SUSPICION, MILD_SUSPICION);
@@ -218,20 +218,20 @@ impl Draft<'_> {
             let Some((at, borrower)) = self.best_loan(machine, most) else { return };
             self.lend_for_slowness(at, borrower, &cause);
             let lender = Lender { stepped_at: now, slow_at: now, hold, stage: Stage::Lending };
-            self.director.slowness.lenders.insert(address.into(), lender);
+            self.planner.slowness.lenders.insert(address.into(), lender);
         }
     }
 
     fn lend_for_slowness(&mut self, at: usize, borrower: usize, cause: &str) {
         let address = self.survey.machines[self.survey.nodes[borrower].machine].address;
-        self.director.slowness.borrowed_at.insert(address.into(), self.survey.now);
+        self.planner.slowness.borrowed_at.insert(address.into(), self.survey.now);
         self.lend(at, borrower, Loan::ForSlowness, cause);
     }
 
     fn has_borrowed_much(&self, machine: usize) -> bool {
         let mean = self.survey.mean_cpu;
         self.survey.cpu_per_node(machine, 0) > (mean + mean / PART as u64).max(CPU_MIN)
-            && self.director.slowness.borrowed_at.contains_key(self.survey.machines[machine].address)
+            && self.planner.slowness.borrowed_at.contains_key(self.survey.machines[machine].address)
     }
 
     fn pass_on(&mut self, machine: usize) {
@@ -268,7 +268,7 @@ impl Draft<'_> {
     fn restore(&mut self, machine: usize, lent: &[usize]) {
         let (now, address, cpu) =
             (self.survey.now, self.survey.machines[machine].address, self.cpu_with(machine, lent));
-        let Some(lender) = self.director.slowness.lenders.get(address) else { return };
+        let Some(lender) = self.planner.slowness.lenders.get(address) else { return };
         let has_waited = now >= lender.slow_at + lender.hold || (lender.stage == Stage::Recalled && cpu < CPU_MIN);
         if !has_waited || now < lender.stepped_at + RETURN_INTERVAL {
             return;
@@ -281,7 +281,7 @@ impl Draft<'_> {
                 count += 1;
             }
         }
-        let lenders = &mut self.director.slowness.lenders;
+        let lenders = &mut self.planner.slowness.lenders;
         if let Some(lender) = lenders.get_mut(address).filter(|_| count > 0) {
             lender.stepped_at = now;
             lender.stage = if lender.stage == Stage::Recalled { Stage::Recalled } else { Stage::Returning };

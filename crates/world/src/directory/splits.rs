@@ -4,7 +4,7 @@
 
 use super::costs::megabytes;
 use super::draft::{Decision, Draft, Step};
-use super::{Director, ShardCost};
+use super::{Planner, ShardCost};
 use crate::load::profile::Cut;
 use crate::owner::can_split_after;
 use lanternfall_model::{Code, Error, NodeId, ShardId, ShardInfo, ShardMap, Slot};
@@ -34,7 +34,7 @@ pub fn homed_at(map: &ShardMap, node: NodeId) -> usize {
     map.plan.homes.iter().filter(|home| **home == node).count()
 }
 
-impl Director {
+impl Planner {
     /// Whether the shard at this position has finished its last change, with every member up.
     fn is_ready_to_split(&self, map: &ShardMap, at: usize, need: Need) -> bool {
         let ShardInfo { id, members, .. } = &map.shards[at];
@@ -110,8 +110,8 @@ impl Draft<'_> {
         let coming = || self.cuts.iter().filter(|(other, _)| self.home_of(*other) == home).count();
         shard.first_slot < slot
             && slot <= self.map.last_slot(shard.first_slot)
-            && self.director.is_ready_to_split(self.map, at, need)
-            && self.director.can_split_again(shard.id)
+            && self.planner.is_ready_to_split(self.map, at, need)
+            && self.planner.can_split_again(shard.id)
             && self.cuts.iter().all(|(other, _)| *other != at && self.survey.shards[*other].carrier != carrier)
             && homed_at(self.map, self.survey.nodes[home].id) + coming() < most
     }
@@ -137,7 +137,7 @@ impl Draft<'_> {
         let mut large = Vec::from_iter((0..self.map.shards.len()).filter(|at| self.survey.shards[*at].bytes > most));
         large.sort_by_key(|at| Reverse(self.survey.shards[*at].bytes));
         for at in large {
-            let ShardCost { bytes, by_bytes, .. } = &self.director.costs[&self.map.shards[at].id];
+            let ShardCost { bytes, by_bytes, .. } = &self.planner.costs[&self.map.shards[at].id];
             if let Some(cut) = by_bytes.cut.filter(|cut| self.may_cut(at, cut.slot, Need::Pressing)) {
                 self.cut(at, cut.slot, &format!("it has {}", megabytes(*bytes)));
             }

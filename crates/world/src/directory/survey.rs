@@ -1,6 +1,6 @@
 //! What each node and machine carries at the time of one plan, counting the changes that are under way as done.
 
-use super::{Director, Resources, report_interval, shards_max};
+use super::{Planner, Resources, report_interval, shards_max};
 use crate::Strain;
 use crate::intake::LATE;
 use lanternfall_model::{Map, Micros, NodeId, SECOND, ShardMap};
@@ -77,7 +77,7 @@ fn position(map: &ShardMap, node: NodeId) -> Option<usize> {
 }
 
 impl<'a> Survey<'a> {
-    pub fn of(director: &Director, map: &'a ShardMap, resources: Resources, now: Micros) -> Survey<'a> {
+    pub fn of(planner: &Planner, map: &'a ShardMap, resources: Resources, now: Micros) -> Survey<'a> {
         let is_recent = |at: Micros| now < at + 2 * report_interval(map);
         let (mut machines, mut by_address) = (Vec::new(), Map::<&str, usize>::default());
         let mut nodes = Vec::from_iter(map.nodes.iter().map(|node| {
@@ -85,19 +85,19 @@ impl<'a> Survey<'a> {
                 machines.push(Machine { address: &node.address, ..Machine::default() });
                 machines.len() - 1
             });
-            let strain = director.heard.get(&node.id).filter(|heard| is_recent(heard.at)).map(|heard| heard.strain);
+            let strain = planner.heard.get(&node.id).filter(|heard| is_recent(heard.at)).map(|heard| heard.strain);
             let is_present = strain.is_some();
             Carrier { id: node.id, machine, strain: strain.unwrap_or_default(), is_present, ..Carrier::default() }
         }));
         let mut absent = [&map.plan.draining[..], &map.plan.down].concat();
         let shards = Vec::from_iter(map.shards.iter().enumerate().map(|(at, shard)| {
-            let (preferred, placed) = (shard.members[0], director.placed.get(&shard.id));
-            let owner = director.shards.get(&shard.id).filter(|it| is_recent(it.at)).map(|it| it.by);
+            let (preferred, placed) = (shard.members[0], planner.placed.get(&shard.id));
+            let owner = planner.shards.get(&shard.id).filter(|it| is_recent(it.at)).map(|it| it.by);
             let is_lent = placed.is_some_and(|it| it.loan.is_some());
             let goal = if is_lent { preferred } else { map.plan.homes[shard.id as usize] };
             let time = if goal == preferred { LOAN_TIME } else { MOVE_TIME };
             let is_under_way = placed.is_some_and(|it| now < it.at + time);
-            let cost = director.costs.get(&shard.id);
+            let cost = planner.costs.get(&shard.id);
             // A node that is very late hands its shards over itself, and would take them back unless they were lent.
             let is_late = |node: NodeId| position(map, node).is_some_and(|at| nodes[at].strain.delay >= LATE);
             let owner = owner.map(|owner| if owner != preferred && is_late(preferred) { preferred } else { owner });

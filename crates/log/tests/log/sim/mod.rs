@@ -436,7 +436,7 @@ impl Sim {
                 Lane::Commit => sync_time,
                 Lane::Bulk => 3 * sync_time + node.bulk_delay,
                 Lane::Load => self.setup.load_time + node.load_delay,
-                Lane::CodeReads | Lane::CodeWrites => unreachable!("the log has no errands"),
+                Lane::CodeReads | Lane::CodeWrites | Lane::Plans => unreachable!("the log has no errands"),
             };
             let lane = &mut process.lanes[job.lane() as usize];
             lane.push_back((lane.back().map_or(now, |(at, _)| now.max(*at)) + took, job));

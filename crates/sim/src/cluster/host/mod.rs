@@ -88,7 +88,7 @@ struct Process {
     wake_at: Micros,
     rests_until: Micros,
     /// The first job of each lane is running.
-    lanes: [VecDeque<DiskJob>; 5],
+    lanes: [VecDeque<DiskJob>; 6],
     paused_until: Micros,
     /// A pause that will begin in the next step that has something to send.
     pause_in_step: Option<Micros>,

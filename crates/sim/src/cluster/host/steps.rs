@@ -336,14 +336,18 @@ impl Cluster {
 
     fn begin_disk_job(&mut self, node: NodeId, lane: Lane) {
         let usual = self.setup.disk_delay * if matches!(lane, Lane::Bulk | Lane::Load) { 10 } else { 1 };
-        let time = self.now + self.rng.u64(usual / 2..=usual * 3 / 2) + self.host(node).disk_slowness;
+        let time = match lane {
+            // A plan takes as long as one for a large cluster may, and needs no disk.
+            Lane::Plans => self.now + self.now % (30 * MS),
+            _ => self.now + self.rng.u64(usual / 2..=usual * 3 / 2) + self.host(node).disk_slowness,
+        };
         self.schedule(time, Event::DiskReady { node, life: self.host(node).life, lane });
     }
 
     pub(in crate::cluster) fn finish_disk_job(&mut self, node: NodeId, lane: Lane) {
         let now = self.now;
         let host = self.host_mut(node);
-        if host.disk_stuck_until > now {
+        if host.disk_stuck_until > now && lane != Lane::Plans {
             let (time, life) = (host.disk_stuck_until.min(now + 100 * MS), host.life);
             return self.schedule(time, Event::DiskReady { node, life, lane });
         }

@@ -16,7 +16,7 @@ fn settled(map: &ShardMap, shard: &ShardInfo, requests_per_s: u32) -> ShardRepor
     ShardReport { shard: shard.id, reign: 1, last_slot, voters, is_changing: false, lost: Vec::new(), requests_per_s }
 }
 
-impl Director {
+impl Planner {
     /// Each request a second costs 20 µs.
     fn hear(&mut self, from: NodeId, report: Report, map: &ShardMap, now: Micros) {
         let cost = |it: &ShardReport| ShardCost {
@@ -29,20 +29,20 @@ impl Director {
     }
 
     fn next_map(&mut self, map: &ShardMap, now: Micros) -> Option<ShardMap> {
-        self.plan(map, Resources::default(), now, &mut Default::default())
+        self.plan(map, Resources::default(), now)
     }
 }
 
 /// Runs the director for `rounds` reports, and returns how many maps it made.
 fn direct(map: &mut ShardMap, rounds: u64, load: impl Fn(ShardId) -> u32) -> usize {
-    let (mut director, mut changes) = (Director::default(), 0);
+    let (mut planner, mut changes) = (Planner::default(), 0);
     for round in 1..=rounds {
         let now = round * report_interval(map);
         for shard in &map.shards {
             let report = settled(map, shard, load(shard.id));
-            director.hear(shard.members[0], Report { shards: vec![report], ..Report::default() }, map, now);
+            planner.hear(shard.members[0], Report { shards: vec![report], ..Report::default() }, map, now);
         }
-        let Some(new) = director.next_map(map, now) else { continue };
+        let Some(new) = planner.next_map(map, now) else { continue };
         for shard in &new.shards {
             let before = &map.shard_at(shard.first_slot).members;
             assert!(shard.members.iter().filter(|node| !before.contains(node)).count() <= 1, "one voter at a time");
@@ -166,7 +166,7 @@ fn hot_shards_on_one_node_are_spread_with_no_copy() {
 /// Sixteen machines of four nodes, whose work waits longer the nearer they are to their capacities.
 struct Fleet {
     map: ShardMap,
-    director: Director,
+    planner: Planner,
     now: Micros,
     /// By machine, in shards. Each is home to 16.
     capacities: [f64; 16],
@@ -181,8 +181,8 @@ impl Fleet {
     fn of(capacity: f64) -> Fleet {
         let map =
             ShardMap::founding((0..64).map(|at| NodeInfo { id: at + 1, ..sibling(at % 16, at / 16) }).collect(), 4);
-        let (director, random) = (Director::default(), fastrand::Rng::with_seed(1));
-        Fleet { map, director, now: 0, capacities: [capacity; 16], requests_per_s: 2_000, heat: 1, moves: 0, random }
+        let (planner, random) = (Planner::default(), fastrand::Rng::with_seed(1));
+        Fleet { map, planner, now: 0, capacities: [capacity; 16], requests_per_s: 2_000, heat: 1, moves: 0, random }
     }
 
     fn weight(&self, shard: ShardId) -> usize {
@@ -215,9 +215,9 @@ impl Fleet {
             let shards = own
                 .map(|shard| settled(&self.map, shard, self.requests_per_s * self.weight(shard.id) as u32))
                 .collect();
-            self.director.hear(node, Report { shards, strain, ..Report::default() }, &self.map, self.now);
+            self.planner.hear(node, Report { shards, strain, ..Report::default() }, &self.map, self.now);
         }
-        if let Some(new) = self.director.next_map(&self.map, self.now) {
+        if let Some(new) = self.planner.next_map(&self.map, self.now) {
             let pairs = self.map.shards.iter().zip(&new.shards);
             assert!(pairs.clone().all(|(old, new)| old.members.iter().all(|node| new.members.contains(node))));
             self.moves += pairs.filter(|(old, new)| old.members[0] != new.members[0]).count();
@@ -254,14 +254,10 @@ fn a_slow_machine_lends_shards_at_once_seldom_tries_for_more_and_gets_them_back_
     assert_eq!((fleet.run(45), fleet.owned(5)), (0, kept));
 
     // A new director goes on from what the map shows.
-    fleet.director = Director::default();
+    fleet.planner = Planner::default();
     assert_eq!((fleet.run(50), fleet.owned(5)), (0, kept));
     let moves = fleet.moves;
-    assert_eq!(
-        moves,
-        fleet.director.placed.values().filter(|it| it.loan.is_some()).count(),
-        "no shard has moved twice"
-    );
+    assert_eq!(moves, fleet.planner.placed.values().filter(|it| it.loan.is_some()).count(), "no shard has moved twice");
     assert!(fleet.run(3_600) <= 10 && fleet.moves < moves + 100, "{} moves", fleet.moves);
 
     fleet.capacities[5] = 24.0;
@@ -304,7 +300,7 @@ fn a_new_director_does_not_start_an_idle_machines_wait_again() {
     (fleet.capacities[5], fleet.requests_per_s) = (24.0, 0);
     fleet.run(55);
     assert!(fleet.owned(5) < 16);
-    fleet.director = Director::default();
+    fleet.planner = Planner::default();
     fleet.run(55);
     assert_eq!(owned(&fleet.map, |_| 1), [4; 64]);
 }
@@ -342,12 +338,12 @@ fn a_drained_node_stays_until_every_shard_is_seen_to_do_without_it() {
     while map.shards.iter().any(|shard| shard.members.contains(&6)) {
         direct(&mut map, 1, |_| 0);
     }
-    let mut director = Director::default();
+    let mut planner = Planner::default();
     let mut has_left = |shards: &[ShardInfo], now| {
-        director.hear(6, Report { is_unneeded: true, ..Report::default() }, &map, now);
+        planner.hear(6, Report { is_unneeded: true, ..Report::default() }, &map, now);
         let shards = shards.iter().map(|shard| settled(&map, shard, 0)).collect();
-        director.hear(1, Report { shards, ..Report::default() }, &map, now);
-        director.next_map(&map, now).is_some_and(|new| new.node(6).is_none())
+        planner.hear(1, Report { shards, ..Report::default() }, &map, now);
+        planner.next_map(&map, now).is_some_and(|new| new.node(6).is_none())
     };
     assert!(!has_left(&map.shards[1..], SECOND), "one shard has not been heard");
     assert!(!has_left(&map.shards[..1], 60 * SECOND), "the others have lost their owners");
@@ -358,14 +354,14 @@ fn a_drained_node_stays_until_every_shard_is_seen_to_do_without_it() {
 fn a_drain_does_not_wait_for_the_leaver_to_refill_its_disk() {
     let mut map = ShardMap::founding((1..=5).map(|id| node(id, id, 0)).collect(), 1);
     map.plan.draining.push(4);
-    let mut director = Director::default();
+    let mut planner = Planner::default();
     for round in 1..=20 {
         let now = round * report_interval(&map);
         for shard in &map.shards {
             let report = ShardReport { is_changing: shard.members.contains(&4), ..settled(&map, shard, 0) };
-            director.hear(shard.members[0], Report { shards: vec![report], ..Report::default() }, &map, now);
+            planner.hear(shard.members[0], Report { shards: vec![report], ..Report::default() }, &map, now);
         }
-        map = director.next_map(&map, now).unwrap_or(map);
+        map = planner.next_map(&map, now).unwrap_or(map);
     }
     assert!(map.node(4).is_none(), "{:?}", map.shards);
 }
@@ -375,7 +371,7 @@ fn a_drain_does_not_wait_for_the_leaver_to_refill_its_disk() {
 fn a_shard_that_cannot_shrink_onto_two_dead_members_is_given_others() {
     let mut map = ShardMap::founding((1..=8).map(|id| node(id, id, 0)).collect(), 1);
     (map.shards[0].members, map.plan.down) = (vec![1, 3, 4, 5], vec![4, 5]);
-    let mut director = Director::default();
+    let mut planner = Planner::default();
     for round in 1..=20 {
         let now = round * report_interval(&map);
         for shard in &map.shards {
@@ -383,9 +379,9 @@ fn a_shard_that_cannot_shrink_onto_two_dead_members_is_given_others() {
             if shard.id == 0 && shard.members == [1, 3, 4, 5] {
                 report.voters.push(2);
             }
-            director.hear(1, Report { shards: vec![report], ..Report::default() }, &map, now);
+            planner.hear(1, Report { shards: vec![report], ..Report::default() }, &map, now);
         }
-        map = director.next_map(&map, now).unwrap_or(map);
+        map = planner.next_map(&map, now).unwrap_or(map);
     }
     assert!(map.shards[1..].iter().all(|shard| !shard.members.contains(&4)));
     assert_ne!(map.shards[0].members, [1, 3, 4, 5], "stranded");
@@ -402,9 +398,9 @@ fn a_shard_splits_only_when_its_last_split_or_move_is_done() {
         (done, 6),
     ];
     for (report, shards) in reports {
-        let (mut director, mut map) = (Director::default(), founding.clone());
-        director.hear(1, Report { shards: vec![report.clone()], ..Report::default() }, &map, 0);
-        director.isolate(&mut map, 7).unwrap();
+        let (mut planner, mut map) = (Planner::default(), founding.clone());
+        planner.hear(1, Report { shards: vec![report.clone()], ..Report::default() }, &map, 0);
+        planner.isolate(&mut map, 7).unwrap();
         assert_eq!(map.shards.len(), shards, "{report:?}");
     }
 }

@@ -3,7 +3,7 @@
 //! It has the real director, meters and rules for reporting, and no log or script. So a minute of 2,000 nodes takes seconds.
 
 use super::{node, settled};
-use crate::directory::{Decision, Director, Resources, ShardCost, Step, check_change, report_interval};
+use crate::directory::{Decision, Planner, Resources, ShardCost, Step, check_change, report_interval};
 use crate::invariants::Findings;
 use crate::load::meter::CpuMeter;
 use crate::load::profile::Profile;
@@ -41,7 +41,7 @@ struct Reported {
 
 pub struct Model {
     pub map: ShardMap,
-    pub director: Director,
+    pub planner: Planner,
     pub resources: Resources,
     pub dead: Set<NodeId>,
     pub decisions: Vec<Decision>,
@@ -65,7 +65,7 @@ impl Model {
         regions.sort_unstable_by_key(|it| it.slot);
         let mut model = Model {
             map,
-            director: Director::default(),
+            planner: Planner::default(),
             resources: Resources::default(),
             dead: Set::default(),
             decisions: Vec::new(),
@@ -137,7 +137,7 @@ impl Model {
             self.now += WINDOW;
             self.follow_map();
             self.report(usize::MAX);
-            if self.director.is_due(self.now) {
+            if self.planner.is_due(self.now) {
                 self.plan();
             }
         }
@@ -215,7 +215,7 @@ impl Model {
             {
                 *last = Reported { at: self.now, shards: shards.clone(), costs: costs.clone(), strain };
                 costs.iter_mut().zip(own).for_each(|(cost, info)| cost.by_cpu = self.profile(info, 0, &mut random));
-                self.director.handle_report(
+                self.planner.handle_report(
                     node,
                     Report { shards, strain, ..Report::default() },
                     costs,
@@ -229,9 +229,9 @@ impl Model {
 
     fn plan(&mut self) {
         let began = Instant::now();
-        let new = self.director.plan(&self.map, self.resources, self.now, &mut Default::default());
+        let new = self.planner.plan(&self.map, self.resources, self.now);
         self.longest_plan = self.longest_plan.max(began.elapsed());
-        self.decisions.append(&mut self.director.decisions);
+        self.decisions.append(&mut self.planner.decisions);
         let Some(new) = new else { return };
         let mut findings = Findings::default();
         check_change(&self.map, &new, &mut findings);
@@ -241,7 +241,7 @@ impl Model {
 
     /// A new director plans when the first report comes, and the other nodes report a moment later.
     pub fn replace_director(&mut self) {
-        self.director = Director::default();
+        self.planner = Planner::default();
         self.reported.clear();
         self.now += WINDOW;
         self.report(1);
