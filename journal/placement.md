@@ -78,14 +78,33 @@ Under a load that does not change, the first case still has 12 to 19 decisions a
 
 ## What a plan costs
 
-A plan runs on the director's core, so the events of that node's shards wait for it. For 2,000 nodes there is at most one a second, and it takes 12 to 26 ms in a debug build on a busy host.
+For 2,000 nodes there is at most one plan a second, and it takes 12 to 26 ms in a debug build on a busy host.
 Nearly all of that visits each of the 8,000 shards: 2 ms to note who is involved, 3 to copy the map, 5 for the survey, and 3 to 10 to compare members. Choosing what to do takes under 3 ms.
-So tuning will not remove the wait. The plan must leave the core, or the survey must be kept up as reports come. Neither is built.
+At first a plan ran on the director's core, so that node's events waited for it.
+
+| Option | Verdict |
+|---|---|
+| Keep the survey up as reports come | Not built. Its figures depend on the time too, and it is only a third of the cost. |
+| Make the plan in slices | Not built. Five steps would each have to stop and go on, while reports change their input. |
+| **The planner leaves with a job for another thread** | Chosen. The core moves one box, queues the reports that come meanwhile, and saves a change that has been worked out already. |
+
+A plan is dropped if an operator has changed the map meanwhile. The planner then reads the loans from the map, as a new one does. The simulator gives each plan up to 30 ms, so its joins and drains fall into that window.
+
+## Shards that return
+
+A node took back about two shards a second, which was 15 s for 32 of them, and `/readyz` gave up after 10. A second failure in that time gave an heir 66% of its memory.
+The rests between returns now shrink as a node has more shards, since each is then smaller. `/readyz` waits for as long as they keep coming.
 
 ## In the simulator
 
 Of the seeds up to 600, the 120 whose number can draw crowds kept every promise. They had 7 splits for heat, 235 for size and 70 by hand, with 213 faults aimed at them, and 47 loans and 32 moves for size.
-A storm was too short for a move for heat. So seeds now shorten the director's waits too, and some make a hot node's members busy. Of 827 later seeds, which had 44 splits and 8 moves for heat, three fail: 9200033, 9200112 and 9200345.
+A storm was too short for a move for heat. So seeds now shorten the director's waits too, and some make a hot node's members busy. Of 827 later seeds, which had 44 splits and 8 moves for heat, three failed.
+
+| Seed | Cause |
+|---|---|
+| 9200345 | [A split of the director's own shard](bugs/9202-a-split-blinds-the-director.md) made it forget every report. |
+| 9200112 | [A read missed a write](bugs/9200-a-closing-read-misses-a-write.md), with no part played by placement. |
+| 9200033 | [A wait that the checker could not explain](bugs/9201-an-unexplained-wait-behind-overdue-writes.md), in which the director decided nothing |
 
 | Planted mistake | Found by |
 |---|---|

@@ -110,3 +110,67 @@ impl Planning {
         next
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::DiskState;
+    use lanternfall_model::NodeInfo;
+
+    fn map() -> Arc<ShardMap> {
+        let node = |id| {
+            let (machine, zone) = (format!("m{id}"), String::new());
+            NodeInfo { id, address: machine.clone(), http: format!("h{id}"), machine, zone, cell: 0 }
+        };
+        Arc::new(ShardMap::founding((1..=5).map(node).collect(), 1))
+    }
+
+    fn hear(planning: &mut Planning, from: NodeId, disk: DiskState) {
+        let (strain, revoked) = Default::default();
+        let report = Report { shards: Vec::new(), committed: Vec::new(), strain, revoked, is_unneeded: false, disk };
+        planning.handle_report(from, report, Vec::new(), &map(), 0);
+    }
+
+    /// A plan that finds node 5 down.
+    fn make_plan(planning: &mut Planning) -> Plan {
+        hear(planning, 5, DiskState::Dead);
+        planning.begin_plan(map(), map(), Resources::default(), 0).expect("none is under way")()
+    }
+
+    #[test]
+    fn reports_wait_for_the_planner_to_return() {
+        let mut planning = Planning::default();
+        let plan = make_plan(&mut planning);
+        assert!(planning.begin_plan(map(), map(), Resources::default(), 0).is_none());
+        hear(&mut planning, 2, DiskState::Working);
+        let (next, _) = planning.end_plan(plan, Some(&map())).unwrap();
+        assert_eq!((next.version, &next.plan.down[..]), (map().version + 1, &[5][..]));
+        assert!(planning.planner().unwrap().heard.contains_key(&2));
+    }
+
+    #[test]
+    fn a_plan_counts_only_for_the_map_and_the_reign_that_it_began_with() {
+        let mut planning = Planning::default();
+        let later = ShardMap { version: map().version + 1, ..ShardMap::clone(&map()) };
+        let plan = make_plan(&mut planning);
+        assert!(planning.end_plan(plan, Some(&later)).is_none());
+        assert!(planning.planner().unwrap().rebuilds.is_empty());
+        let plan = make_plan(&mut planning);
+        planning.begin_reign(&map(), 0);
+        assert!(planning.end_plan(plan, Some(&map())).is_none());
+    }
+
+    #[test]
+    fn the_planner_outlasts_only_a_split() {
+        let remembers = |split_in: Option<u64>, now| {
+            let mut planning = Planning::default();
+            hear(&mut planning, 2, DiskState::Working);
+            planning.paused = split_in.map(|version| (version, 0));
+            planning.begin_reign(&map(), now);
+            planning.planner().unwrap().heard.contains_key(&2)
+        };
+        let version = map().version;
+        assert!(remembers(Some(version), SPLIT_TIME / 2));
+        assert!(!remembers(None, 0) && !remembers(Some(version - 1), 0) && !remembers(Some(version), SPLIT_TIME));
+    }
+}
