@@ -5,7 +5,6 @@
 use crate::ledger::Forms;
 use crate::listening::{Asking, Listening};
 use crate::{Patience, PeerMessage, Report, Sender, ShardCost, ShardReport};
-use lanternfall_model::serial::Serial;
 use lanternfall_model::{Code, Error, Format, Formats, Micros, Name, ShardId};
 
 /// The format of version 0.3.0.
