@@ -32,7 +32,7 @@ impl Ledger {
             is_restoring: _, restored_ms: _, is_untrimmed: _, archive: _,
             // These are worked out from the rest.
             key_use: _, bare_names: _, attachments: _, sizes: _, store_sizes: _, undelivered_sizes: _, failed_sizes: _,
-            refused_senders: _, totals: _,
+            refused_senders: _, totals: _, script_ids: _,
             // A cut is settled.
             unsettled_mark_ms: _,
             holders: _, may_be_packed: _,

@@ -56,6 +56,8 @@ impl Ledger {
         findings.compare("refused sends equal a recount", kept, counted, |row| format!("{row:?}"));
         let [kept, counted] = [self, &recount].map(|it| it.attachments.iter());
         findings.compare("attachments equal a recount", kept, counted, |(avatar, _)| avatar.to_string());
+        let [kept, counted] = [self, &recount].map(|it| it.script_ids.iter());
+        findings.compare("scripts' ids equal a recount", kept, counted, |(id, ())| id.to_string());
         findings.compare("bare names equal a recount", &self.bare_names, &recount.bare_names, |id| id.to_string());
     }
 

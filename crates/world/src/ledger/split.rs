@@ -57,7 +57,7 @@ impl Ledger {
             holders: _, may_be_packed: _,
             // `count_own` works these out again.
             key_use: _, bare_names: _, attachments: _, sizes: _, store_sizes: _, undelivered_sizes: _, failed_sizes: _,
-            refused_senders: _, totals: _,
+            refused_senders: _, totals: _, script_ids: _,
         } = self;
         let slots = *first_slot..=*last_slot;
         let is_own = |id: &str| slots.contains(&slot_of(id));

@@ -14,7 +14,9 @@ impl Owner {
     /// Where a shard's bytes lie is known before it is large enough to split.
     pub fn end_cost_window(&mut self, cx: &Context) {
         self.front.cpu.end_window(cx.link.now);
-        self.front.scales.follow(&self.books, cx.resources.split_bytes as usize / 4 * 3);
+        if !self.books.is_catching_up(cx.link.now) {
+            self.front.scales.follow(&self.books, cx.resources.split_bytes as usize / 4 * 3);
+        }
     }
 
     /// Does one step's part of finding where the bytes lie, and says whether more is left.
