@@ -24,8 +24,10 @@ pub struct Room {
 
 impl Group {
     /// About how large its state is. None counts as more than full, so a node always has room for a failed one's shards.
+    ///
+    /// A log may outgrow its snapshot by half while it only overwrites that, so their sum would leave an heir no room.
     fn weight(&self, room: &Room) -> u64 {
-        (self.snapshot_bytes() + self.places.bytes()).min(room.shard_bytes)
+        self.snapshot_bytes().max(self.places.bytes()).min(room.shard_bytes)
     }
 
     fn has_claim(&self) -> bool {
