@@ -248,7 +248,9 @@ impl Draft<'_> {
     /// of that machine may then carry `most` on average.
     fn best_loan(&self, machine: usize, most: u64) -> Option<(usize, usize)> {
         let survey = &self.survey;
-        let movable = survey.shards_of(machine).filter(|at| self.is_untouched(*at));
+        // A handover's backlog makes the borrower look slow for a moment, and must not send the same shard on or back.
+        let is_newly_lent = |at: usize| self.loan_of(at).is_some() && !self.has_rested(at, WAKE);
+        let movable = survey.shards_of(machine).filter(|at| self.is_untouched(*at) && !is_newly_lent(*at));
         let loans = movable.flat_map(|at| survey.others(at).map(move |borrower| (at, borrower)));
         let ranked = loans.filter_map(|(at, borrower)| {
             let (shard, node) = (survey.shards[at], &survey.nodes[borrower]);

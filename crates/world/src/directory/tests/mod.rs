@@ -266,6 +266,22 @@ fn a_slow_machine_lends_shards_at_once_seldom_tries_for_more_and_gets_them_back_
 }
 
 #[test]
+fn no_shard_is_lent_twice_in_five_seconds_while_machines_are_slow_in_turn() {
+    let (mut fleet, mut lent_at) = (Fleet::of(24.0), Map::<ShardId, Micros>::default());
+    fleet.run(10);
+    for second in 0..48 {
+        fleet.capacities = [24.0; 16];
+        fleet.capacities[second / 3] = 4.0;
+        fleet.run(1);
+        for decision in fleet.planner.decisions.drain(..).filter(|it| it.step == Step::Loan) {
+            let last = lent_at.insert(decision.shard, fleet.now);
+            assert!(last.is_none_or(|at| fleet.now >= at + 5 * SECOND), "{}", decision.why);
+        }
+    }
+    assert!(lent_at.len() > 32, "{} were lent", lent_at.len());
+}
+
+#[test]
 fn a_hot_shard_swamps_no_borrower() {
     for heat in [8, 12, 30] {
         let mut fleet = Fleet { heat, ..Fleet::of(22.0) };
