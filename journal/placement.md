@@ -103,7 +103,7 @@ A storm was too short for a move for heat. So seeds now shorten the director's w
 | Seed | Cause |
 |---|---|
 | 9200345 | [A split of the director's own shard](bugs/9202-a-split-blinds-the-director.md) made it forget every report. |
-| 9200112 | [A read missed a write](bugs/9200-a-closing-read-misses-a-write.md), with no part played by placement. |
+| 9200112 | [A read missed a write](bugs/9000-a-closing-view-passes-an-older-write.md), with no part played by placement. |
 | 9200033 | [A wait that the checker could not explain](bugs/9201-an-unexplained-wait-behind-overdue-writes.md), in which the director decided nothing |
 
 | Planted mistake | Found by |

@@ -627,6 +627,5 @@ Up to 94 they are the bugs of 62b93f0, ranked within their kinds. Those from 100
 | [8700](8700-a-restore-serves-an-erased-player.md) | A restored world served an erased player's data | Fixed |
 | [8701](8701-a-half-restored-world-serves-replicas.md) | A half-restored world answered reads of replicas, and streams | Fixed, but for a node that owns no shard |
 | [8402](8402-roll-calls-without-end.md) | Roll calls multiplied without end | Fixed |
-| [9200](9200-a-closing-read-misses-a-write.md) | A handler's closing read can miss an earlier handler's write | Open |
 | [9201](9201-an-unexplained-wait-behind-overdue-writes.md) | An event waited behind overdue writes, and the checker could not say why | Open |
 | [9202](9202-a-split-blinds-the-director.md) | A split of the director's own shard made it forget every report | Fixed |
