@@ -29,3 +29,11 @@ Commit `492d68c6` ran `world` on 1,250,000 objects, as a `quick` build with TLS 
 
 The city's share for one server is 200,000 objects, 19,000 scripts in use and 10,000 events a second. One host can hold four or five such servers.
 With 32 the world has 600,000 scripts, and hardly any two objects share a node, so loading it and running it may both meet costs that four nodes cannot show. This takes 32 servers of two cores, and four drivers.
+
+The first try, with `492d68c6`, cost 7 core-hours and never reached its load. One thread of one driver looked at every object and then deployed every script, and after 200 s it had deployed 46,000.
+Since `003eb2fc`, all threads of all drivers share that work.
+
+## 3. Does the world's rate fit, and where does its time go?
+
+Nine machines carried their share. That does not show the cost of a grid of twelve by twelve or more, in which a batch holds only a request or two, nor how slow the slowest of so many machines is.
+The next size is 48 servers and 16 drivers, at the same share. The whole world is tried only if that holds.
