@@ -1,5 +1,6 @@
 //! A name that starts with `_` is its creator's secret: a field at any depth, a store, or a store's key.
 
+use crate::facts::Secrecy;
 use crate::packed::{Packed, Value, Writer};
 
 #[inline]
@@ -23,7 +24,7 @@ pub fn is_secretive_table(bytes: &[u8]) -> bool {
 
 fn write_public(writer: &mut Writer, table: &[u8]) {
     let write_nested = |writer: &mut Writer, value: &[u8]| {
-        if !Value::is_table(value) {
+        if !Value::is_table(value) || memchr::memchr(b'_', value).is_none() {
             return writer.chunk(value);
         }
         let opened = writer.open();
@@ -47,8 +48,26 @@ fn write_public(writer: &mut Writer, table: &[u8]) {
 }
 
 impl Packed {
+    /// A large value is searched only once.
+    #[inline]
     pub fn has_private_field(&self) -> bool {
-        has_private_field(self.bytes())
+        let Some(facts) = self.0.facts() else { return has_private_field(self.bytes()) };
+        if facts.secrecy() == Secrecy::Unknown {
+            let is_private = memchr::memchr(b'_', self.bytes()).is_some() && has_private_field(self.bytes());
+            facts.note_secrecy(if is_private { Secrecy::Private } else { Secrecy::Public });
+        }
+        debug_assert_eq!(facts.secrecy() == Secrecy::Private, has_private_field(self.bytes()));
+        facts.secrecy() == Secrecy::Private
+    }
+
+    /// Whether it is large, and has no private field. Only a large value's search is worth sparing its receiver.
+    pub(crate) fn is_large_and_public(&self) -> bool {
+        self.0.facts().is_some() && !self.has_private_field()
+    }
+
+    /// Takes the word of one who has the same bytes.
+    pub(crate) fn note_public(&self) {
+        self.0.facts().into_iter().for_each(|facts| facts.note_secrecy(Secrecy::Public));
     }
 
     /// This value as other creators see it.

@@ -2,21 +2,28 @@
 //!
 //! It is not an enum on purpose. The compiler moves an enum with a one-byte tag in pieces that straddle words, and the
 //! processor stalls whenever a load spans two recent stores. An event moves dozens of names and values.
+//!
+//! Shared bytes have their count of references just before them, and large ones have their `Facts` before that.
 #![allow(unsafe_code)]
 
-use std::mem::ManuallyDrop;
+use crate::facts::{Facts, LARGE_BYTES};
+use std::alloc::{self, Layout};
 use std::num::NonZeroU64;
-use std::sync::Arc;
+use std::sync::atomic::{self, AtomicUsize, Ordering};
 use std::{ptr, slice};
 
 const INLINE_BYTES: usize = 22;
 /// The top byte of the last word.
 const INLINE: u64 = 1 << 56;
 const SHARED: NonZeroU64 = NonZeroU64::MAX;
+const COUNT_BYTES: usize = size_of::<AtomicUsize>();
+/// Few uses of a large value go through it from its start.
+const PREFETCHED_OF_LARGE: usize = 192;
 
 const _: () = assert!(cfg!(target_endian = "little"), "the words are read as bytes");
+const _: () = assert!(align_of::<Facts>() == align_of::<AtomicUsize>(), "the count follows the facts");
 
-/// Inline, it is the bytes, zeros up to 22, the length and a 1. Otherwise it is an `Arc<[u8]>`'s address, its length and
+/// Inline, it is the bytes, zeros up to 22, the length and a 1. Otherwise it is the shared bytes' address, their length and
 /// `SHARED`. Bytes that fit inline are always inline.
 #[repr(C)]
 pub struct SmallBytes(u64, u64, NonZeroU64);
@@ -57,17 +64,31 @@ impl SmallBytes {
         SmallBytes::of_words(words, length)
     }
 
+    pub fn joined(parts: &[&[u8]]) -> SmallBytes {
+        let length = parts.iter().map(|part| part.len()).sum();
+        if length <= INLINE_BYTES {
+            return SmallBytes::new(&parts.concat());
+        }
+        let start = allocate(length);
+        // SAFETY: the parts fill the new bytes exactly.
+        parts.iter().fold(start, |at, part| unsafe {
+            at.copy_from_nonoverlapping(part.as_ptr(), part.len());
+            at.add(part.len())
+        });
+        SmallBytes(start.expose_provenance() as u64, length as u64, SHARED)
+    }
+
     /// None if the bytes lie elsewhere.
     #[inline(always)]
     pub fn words(&self) -> Option<[u64; 3]> {
         (self.2 != SHARED).then_some([self.0, self.1, self.2.get()])
     }
 
-    /// As `Arc::into_raw` gave it. This value owns one of its references.
+    /// This value owns one of their references.
     #[inline(always)]
-    fn shared(&self) -> Option<*const [u8]> {
+    fn shared(&self) -> Option<*mut [u8]> {
         (self.2 == SHARED)
-            .then(|| ptr::slice_from_raw_parts(ptr::with_exposed_provenance(self.0 as usize), self.1 as usize))
+            .then(|| ptr::slice_from_raw_parts_mut(ptr::with_exposed_provenance_mut(self.0 as usize), self.1 as usize))
     }
 
     #[inline(always)]
@@ -85,50 +106,102 @@ impl SmallBytes {
         }
     }
 
-    pub fn is_shared(&self) -> bool {
-        // SAFETY: its own reference is only borrowed.
-        self.shared().is_some_and(|bytes| Arc::strong_count(&ManuallyDrop::new(unsafe { Arc::from_raw(bytes) })) > 1)
+    #[inline(always)]
+    pub fn facts(&self) -> Option<&Facts> {
+        // SAFETY: its reference keeps them alive.
+        self.shared().and_then(facts_of).map(|facts| unsafe { &*facts })
     }
 
-    /// Shared bytes are loaded with the counts before them, for which a clone or a drop would wait.
+    /// None if another value shares them, too.
+    #[inline]
+    pub fn facts_mut(&mut self) -> Option<&mut Facts> {
+        // SAFETY: it has the only reference.
+        self.shared().filter(|_| !self.is_shared()).and_then(facts_of).map(|facts| unsafe { &mut *facts })
+    }
+
+    #[inline]
+    fn is_shared(&self) -> bool {
+        // SAFETY: its own reference is alive.
+        self.shared().is_some_and(|bytes| unsafe { count_of(bytes) }.load(Ordering::Acquire) > 1)
+    }
+
+    /// Shared bytes are loaded with the count before them, for which a clone or a drop would wait.
     #[inline]
     pub fn prefetch(&self) {
-        const COUNTS_BYTES: usize = size_of::<[usize; 2]>();
         if let Some(bytes) = self.shared() {
-            crate::prefetch::prefetch_bytes(bytes.cast::<u8>().wrapping_sub(COUNTS_BYTES), COUNTS_BYTES + bytes.len());
+            let length = if bytes.len() < LARGE_BYTES { bytes.len() } else { PREFETCHED_OF_LARGE };
+            crate::prefetch::prefetch_bytes(bytes.cast::<u8>().wrapping_sub(COUNT_BYTES), COUNT_BYTES + length);
         }
     }
 
-    /// Bytes that another value shares are copied first.
+    /// Bytes that another value shares are copied first. Their facts are forgotten.
     #[inline]
     pub fn make_mut(&mut self) -> &mut [u8] {
-        let Some(bytes) = self.shared() else {
-            let length = self.inline_length();
-            // SAFETY: as in `get`. The last two bytes are not among them.
-            return unsafe { slice::from_raw_parts_mut(ptr::from_mut(self).cast(), length) };
-        };
-        // SAFETY: the reference is taken and given back, and is then the only one to its bytes.
-        unsafe {
-            let mut owned = Arc::from_raw(bytes);
-            Arc::make_mut(&mut owned);
-            let bytes = Arc::into_raw(owned);
-            self.0 = bytes.expose_provenance() as u64;
-            &mut *bytes.cast_mut()
+        if self.is_shared() {
+            *self = SmallBytes::new(self.get());
+        } else if let Some(facts) = self.facts_mut() {
+            *facts = Facts::default();
         }
+        match (self.shared(), self.inline_length()) {
+            // SAFETY: it has the only reference.
+            (Some(bytes), _) => unsafe { &mut *bytes },
+            // SAFETY: as in `get`. The last two bytes are not among them.
+            (None, length) => unsafe { slice::from_raw_parts_mut(ptr::from_mut(self).cast(), length) },
+        }
+    }
+}
+
+/// The allocation for so many shared bytes, and where they begin in it.
+#[inline(always)]
+fn layout_of(length: usize) -> (Layout, usize) {
+    let head = COUNT_BYTES + if length < LARGE_BYTES { 0 } else { size_of::<Facts>() };
+    let size = (head + length).next_multiple_of(COUNT_BYTES);
+    (Layout::from_size_align(size, align_of::<Facts>()).expect("the bytes fit in memory"), head)
+}
+
+#[inline(always)]
+fn facts_of(bytes: *mut [u8]) -> Option<*mut Facts> {
+    (bytes.len() >= LARGE_BYTES).then(|| bytes.wrapping_byte_sub(COUNT_BYTES + size_of::<Facts>()).cast())
+}
+
+/// The bytes must have a reference.
+#[inline(always)]
+unsafe fn count_of<'a>(bytes: *mut [u8]) -> &'a AtomicUsize {
+    unsafe { &*bytes.byte_sub(COUNT_BYTES).cast() }
+}
+
+/// Makes room for so many bytes, with one reference. The caller must write them all.
+#[inline(always)]
+fn allocate(length: usize) -> *mut u8 {
+    let (layout, head) = layout_of(length);
+    // SAFETY: the layout has room for the count, and for the facts of large bytes.
+    unsafe {
+        let start = alloc::alloc(layout);
+        if start.is_null() {
+            alloc::handle_alloc_error(layout);
+        }
+        if length >= LARGE_BYTES {
+            start.cast::<Facts>().write(Facts::default());
+        }
+        start.add(head - COUNT_BYTES).cast::<AtomicUsize>().write(AtomicUsize::new(1));
+        start.add(head)
     }
 }
 
 #[inline(never)]
 fn share(bytes: &[u8]) -> u64 {
-    Arc::into_raw(Arc::<[u8]>::from(bytes)).expose_provenance() as u64
+    let start = allocate(bytes.len());
+    // SAFETY: there is room for them.
+    unsafe { start.copy_from_nonoverlapping(bytes.as_ptr(), bytes.len()) };
+    start.expose_provenance() as u64
 }
 
 impl Clone for SmallBytes {
     #[inline(always)]
     fn clone(&self) -> SmallBytes {
         if let Some(bytes) = self.shared() {
-            // SAFETY: its own reference is alive.
-            unsafe { Arc::increment_strong_count(bytes) }
+            // SAFETY: its own reference is alive. No program lives to make 2^64 of them.
+            unsafe { count_of(bytes) }.fetch_add(1, Ordering::Relaxed);
         }
         SmallBytes(self.0, self.1, self.2)
     }
@@ -137,9 +210,21 @@ impl Clone for SmallBytes {
 impl Drop for SmallBytes {
     #[inline(always)]
     fn drop(&mut self) {
+        /// No one can clone the last reference meanwhile, so dropping that needs no locked instruction.
         #[inline(never)]
-        unsafe fn release(bytes: *const [u8]) {
-            unsafe { Arc::decrement_strong_count(bytes) }
+        unsafe fn release(bytes: *mut [u8]) {
+            unsafe {
+                let count = count_of(bytes);
+                if count.load(Ordering::Relaxed) > 1 && count.fetch_sub(1, Ordering::Release) > 1 {
+                    return;
+                }
+                atomic::fence(Ordering::Acquire);
+                if let Some(facts) = facts_of(bytes) {
+                    facts.drop_in_place();
+                }
+                let (layout, head) = layout_of(bytes.len());
+                alloc::dealloc(bytes.byte_sub(head).cast(), layout);
+            }
         }
         if let Some(bytes) = self.shared() {
             // SAFETY: it gives up its own reference.
@@ -169,12 +254,14 @@ mod tests {
 
     #[test]
     fn bytes_of_every_length_are_kept_compared_and_changed_apart_from_their_clones() {
-        for length in 0..40 {
-            let bytes = Vec::from_iter((0..length).map(|at| 255 - at));
+        for length in (0..40).chain(LARGE_BYTES - 2..LARGE_BYTES + 2) {
+            let bytes = Vec::from_iter((0..length).map(|at| 255 - at as u8 % 255));
             let kept = SmallBytes::new(&bytes);
             assert!(
                 kept == SmallBytes::new(&bytes) && (bytes.len() > INLINE_BYTES || kept == SmallBytes::constant(&bytes))
             );
+            assert!(kept == SmallBytes::joined(&[&bytes[..length / 3], &[], &bytes[length / 3..]]));
+            assert_eq!(kept.facts().is_some(), length >= LARGE_BYTES);
             assert!(kept != SmallBytes::new(&[&bytes[..], &[0]].concat()));
             for at in 0..bytes.len() {
                 let mut changed = kept.clone();

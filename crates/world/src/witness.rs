@@ -3,7 +3,7 @@
 
 use crate::fast_paths::{FastPath, FastPaths};
 use crate::ledger::Start;
-use crate::{Parts, View};
+use crate::{Contents, Parts, View};
 use lanternfall_model::{Name, Packed, Reign, ShardId};
 use lanternfall_script::{Call, Invocation, Ticket};
 
@@ -127,7 +127,15 @@ impl Witness {
     #[inline]
     pub fn note_replica(&mut self, view: &View, parts: Parts) {
         if let Some(witnessed) = &mut self.0 {
-            witnessed.views.replicas.push((view.clone(), parts));
+            // A replica that shared its bytes with this record could not be edited in place.
+            let mut view = view.clone();
+            if let Some(Contents { state, items, .. }) = &mut view.object {
+                let is_private = state.has_private_field();
+                *state = Packed::from_bytes(state.bytes());
+                items.0 = Packed::from_bytes(items.0.bytes());
+                assert_eq!(is_private, state.has_private_field(), "{} is wrong about its private fields", view.id);
+            }
+            witnessed.views.replicas.push((view, parts));
         }
     }
 

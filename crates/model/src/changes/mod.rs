@@ -4,6 +4,7 @@
 //! the view that it is a change to. So a receiver can tell whether a step fits its copy, whatever was lost, repeated or reordered.
 
 mod bases;
+mod spelling;
 mod splices;
 mod trail;
 
@@ -31,6 +32,8 @@ pub struct Step {
     pub since: u64,
     pub state: Splices,
     pub items: Splices,
+    /// The new state has no private field, so its receiver need not search it. False says nothing.
+    pub is_public: bool,
 }
 
 impl Body {
@@ -47,9 +50,12 @@ impl Body {
 
     /// None if the steps were made for another body.
     pub fn after(&self, steps: &[Step]) -> Option<Body> {
-        let state = Splices::apply_all(steps.iter().map(|step| &step.state), &self.state)?;
-        let items = Splices::apply_all(steps.iter().map(|step| &step.items), &self.items.0)?;
-        Some(Body { state, items: Items(items) })
+        let mut body = self.clone();
+        for step in steps {
+            step.apply_to_state(&mut body.state)?;
+            step.items.apply_to(&mut body.items.0)?;
+        }
+        Some(body)
     }
 }
 
@@ -61,9 +67,18 @@ pub fn is_large(state: &Packed, items: &Items) -> bool {
 impl Step {
     /// None if the new body is cheaper to send whole.
     pub fn between((since, old): (u64, &Body), new: &Body) -> Option<Step> {
-        let splices = |old, new| if old == new { Splices::default() } else { Splices::between(old, new) };
-        let step = Step { since, state: splices(&old.state, &new.state), items: splices(&old.items.0, &new.items.0) };
+        let (state, items) = (Splices::between(&old.state, &new.state), Splices::between(&old.items.0, &new.items.0));
+        let step = Step { since, state, items, is_public: new.state.is_large_and_public() };
         (step.bytes() <= new.bytes() / 2).then_some(step)
+    }
+
+    /// As `Splices::apply_to`.
+    pub fn apply_to_state(&self, state: &mut Packed) -> Option<()> {
+        self.state.apply_to(state)?;
+        if self.is_public {
+            state.note_public();
+        }
+        Some(())
     }
 
     /// About how much frame it takes.

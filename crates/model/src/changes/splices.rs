@@ -2,8 +2,11 @@
 //!
 //! It is found by following the values' structure, and is applied as plain edits of bytes.
 
+use crate::editing::Edit;
+use crate::facts::Run;
+use crate::packed::{Fields, Writer, take_chunk, take_varint, with_writer};
+use crate::small_bytes::SmallBytes;
 use crate::{Packed, Value};
-use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use std::ops::Range;
 
@@ -12,39 +15,70 @@ const LOOK_AHEAD: usize = 4;
 /// An unchanged run that is shorter than this costs less to repeat than to keep.
 const KEPT_BYTES_MIN: usize = 4;
 
-/// Keeps so many bytes of the old state, drops so many, and adds these. What is left at the end is kept.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Splices(Vec<(usize, usize, Bytes)>);
+/// A list of edits, in one allocation at most: two varints and a chunk for each.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Splices(#[serde(with = "super::spelling")] SmallBytes);
+
+#[derive(Clone)]
+pub(super) struct Edits<'a>(pub &'a [u8]);
+
+impl<'a> Iterator for Edits<'a> {
+    type Item = Edit<'a>;
+
+    #[inline]
+    fn next(&mut self) -> Option<Edit<'a>> {
+        Some((take_varint(&mut self.0)? as usize, take_varint(&mut self.0)? as usize, take_chunk(&mut self.0)?))
+    }
+}
+
+impl std::fmt::Debug for Splices {
+    fn fmt(&self, out: &mut std::fmt::Formatter) -> std::fmt::Result {
+        out.debug_list().entries(self.edits()).finish()
+    }
+}
 
 impl Splices {
+    /// If `new` is a large map that was made from `old`, only its changed fields are looked at.
     pub fn between(old: &Packed, new: &Packed) -> Splices {
-        let mut finder = Finder { new: new.bytes(), ..Finder::default() };
-        finder.value(old.bytes(), new.bytes());
-        finder.close_splice();
-        Splices(finder.splices)
+        if std::ptr::eq(old.bytes(), new.bytes()) {
+            return Splices(SmallBytes::constant(&[]));
+        }
+        with_writer(|edits| {
+            let mut finder = Finder { new: new.bytes(), edits, open: Default::default(), kept: 0 };
+            match old.0.facts().zip(new.0.facts()).and_then(|(old, new)| new.runs_since(old)) {
+                Some(runs) => finder.runs(old.bytes(), runs),
+                None => finder.value(old.bytes(), new.bytes()),
+            }
+            finder.close_splice();
+            Splices(SmallBytes::new(edits.bytes()))
+        })
+    }
+
+    fn edits(&self) -> Edits<'_> {
+        Edits(self.0.get())
     }
 
     /// About how much log it takes.
     pub fn bytes(&self) -> usize {
-        self.0.iter().map(|(_, _, added)| 4 + added.len()).sum()
+        self.edits().map(|(_, _, added)| 4 + added.len()).sum()
+    }
+
+    /// The length that they give a value of this length. None if they reach past its end.
+    pub fn length_after(&self, length: usize) -> Option<usize> {
+        let (rest, done) = self.edits().try_fold((length, 0), |(rest, done), (kept, dropped, added)| {
+            Some((rest.checked_sub(kept)?.checked_sub(dropped)?, done + kept + added.len()))
+        })?;
+        Some(done + rest)
     }
 
     /// `None` if they were not made from `old`.
     pub fn apply(&self, old: &Packed) -> Option<Packed> {
-        let mut rest = old.bytes();
-        let mut new = Vec::with_capacity(rest.len() + self.bytes());
-        for (kept, dropped, added) in &self.0 {
-            new.extend_from_slice(rest.split_off(..*kept)?);
-            rest.split_off(..*dropped)?;
-            new.extend_from_slice(added);
-        }
-        new.extend_from_slice(rest);
-        Some(Packed::from_bytes(&new))
+        old.edited(self.edits())
     }
 
-    /// Applies each in turn. A value that none of them changes is shared, and not copied.
-    pub fn apply_all<'a>(all: impl Iterator<Item = &'a Splices>, old: &Packed) -> Option<Packed> {
-        all.filter(|splices| !splices.0.is_empty()).try_fold(old.clone(), |old, splices| splices.apply(&old))
+    /// The same in place, which mostly copies nothing. After `None` the value is of no further use.
+    pub fn apply_to(&self, value: &mut Packed) -> Option<()> {
+        if self.0.get().is_empty() { Some(()) } else { value.edit(self.edits()) }
     }
 }
 
@@ -77,10 +111,9 @@ impl<'a> Iterator for Members<'a> {
 }
 
 /// Goes through both states from front to back, so all that a splice adds is one part of the new state.
-#[derive(Default)]
 struct Finder<'a> {
     new: &'a [u8],
-    splices: Vec<(usize, usize, Bytes)>,
+    edits: &'a mut Writer,
     /// The splice that may still grow.
     open: (usize, usize, Range<usize>),
     /// How much has been kept since.
@@ -107,7 +140,9 @@ impl Finder<'_> {
     fn close_splice(&mut self) {
         let (kept, dropped, added) = self.open.clone();
         if dropped + added.len() > 0 {
-            self.splices.push((kept, dropped, Bytes::copy_from_slice(&self.new[added])));
+            self.edits.varint(kept);
+            self.edits.varint(dropped);
+            self.edits.chunk(&self.new[added]);
         }
     }
 
@@ -130,6 +165,18 @@ impl Finder<'_> {
                 self.members(Members(olds, &old[1..]), Members(news, &new[1..]));
             }
             _ => self.bytes(old, new),
+        }
+    }
+
+    fn runs(&mut self, old: &[u8], runs: &[Run]) {
+        let (mut old_at, mut new_at) = (0, 0);
+        for run in runs {
+            let (old_start, old_end, new_end) = (run.old_start as usize, run.old_end as usize, run.new_end as usize);
+            self.keep(&old[old_at..old_start]);
+            let both = [&old[old_start..old_end], &self.new[new_at + old_start - old_at..new_end]];
+            let [olds, news] = both.map(|fields| Members(Value::Map(Fields(fields)), fields));
+            self.members(olds, news);
+            (old_at, new_at) = (old_end, new_end);
         }
     }
 
@@ -176,8 +223,9 @@ mod tests {
     fn logged(old: &Json, new: &Json) -> usize {
         let (old, new) = (Packed::from_json(old), Packed::from_json(new));
         let splices = Splices::between(&old, &new);
-        assert_eq!(splices.apply(&old), Some(new));
-        crate::wire::encode(&splices).len()
+        let encoded = crate::wire::encode(&splices);
+        assert_eq!(crate::wire::decode::<Splices>(&encoded).unwrap().apply(&old), Some(new));
+        encoded.len()
     }
 
     #[test]

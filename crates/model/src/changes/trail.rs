@@ -6,7 +6,7 @@
 use super::{Body, Step};
 use std::collections::VecDeque;
 
-/// A receiver copies the body for each step, so past this many a whole view is cheaper.
+/// A receiver may copy the body for each step, so past this many a whole view is cheaper.
 const STEPS: usize = 64;
 
 #[derive(Clone, Default)]
@@ -25,6 +25,11 @@ impl Trail {
     /// The most memory that it takes.
     pub fn bytes(&self) -> usize {
         self.0.as_ref().map_or(0, |kept| kept.body.bytes() + kept.steps_bytes + 128 * (1 + kept.steps.len()))
+    }
+
+    #[inline]
+    pub fn prefetch(&self) {
+        self.0.as_deref().into_iter().for_each(crate::prefetch);
     }
 
     /// This view is about to be sent. It has no body if the object is small or absent.

@@ -16,6 +16,7 @@ end
 
 function gallery.sing(self: Self, event: Event)
     self.state.song = event.args
+    self.state.draft = if event.args % 3 == 2 then { _verse = 1 } else nil
     world.emit("sang", event.args)
 end
 

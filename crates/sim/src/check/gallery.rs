@@ -91,8 +91,12 @@ impl Gallery {
             questions: Rc::default(),
         };
         cluster.deploy("gallery", include_str!("gallery.luau")).map_err(|error| error.to_string())?;
-        let creation = create_op(Some("gallery"), json!({ "song": 0, "songs": {}, "words": {} }), &[]);
-        ask_all(cluster, gallery.fans.iter().chain(gallery.real_idols()).map(|id| (id, creation.clone())))?;
+        // Every other object is large, so its replicas are edited in place.
+        let creation = |at| {
+            let state = json!({ "song": 0, "songs": {}, "words": {}, "lyrics": "la".repeat(at % 2 * 600) });
+            create_op(Some("gallery"), state, &[])
+        };
+        ask_all(cluster, gallery.fans.iter().chain(gallery.real_idols()).zip((0..).map(creation)))?;
         let adore = |ids| event_op("adore", json!({ "ids": ids, "max_age_ms": max_age_ms }), None, None);
         ask_all(cluster, gallery.fans.iter().zip(gallery.idols.chunks(IDOLS_PER_FAN).map(adore)))?;
         cluster.run_for(SETTLING);

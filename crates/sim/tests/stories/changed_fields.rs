@@ -1,17 +1,17 @@
 //! A large object crosses the network once. After that only its changes do, and only while that pays.
 
-use crate::world::{World, world_of};
+use crate::world::{World, seeds, world_of};
 use lanternfall_client::session::Event;
 use lanternfall_client::{Progress, RegionUpdate};
-use lanternfall_model::protocol::Op;
+use lanternfall_model::protocol::{Op, Write};
 use lanternfall_model::streams::Cursor;
-use lanternfall_model::{MS, Name, Principal, Role, SECOND, region_of};
-use lanternfall_sim::cluster::{ClientIndex, Fate};
+use lanternfall_model::{MS, Name, Packed, Principal, Role, SECOND, region_of};
+use lanternfall_sim::cluster::{ClientIndex, Fate, create_op};
 use lanternfall_sim::copies;
 use lanternfall_sim::{Cluster, Setup};
 use lanternfall_world::PeerMessage;
 use serde_json::{Value as Json, json};
-use std::{cell::Cell, rc::Rc};
+use std::{cell::Cell, collections::BTreeMap, rc::Rc};
 
 const READER: &str = "return {
     read = function(_, event) return world.read(event.args[1], event.args[2]).state.n end,
@@ -142,14 +142,21 @@ fn replicas_follows_and_streams_get_changes_whoever_joins_and_whatever_they_may_
 
 #[test]
 fn a_subscription_ends_when_its_updates_go_unread_and_returns_when_reads_do() {
+    // Numbers from 64 on take another byte, so the first list's updates each copy the state. The second's edit it in place.
+    subscription_ends_within(10, |at| at % 2 * 100);
+    subscription_ends_within(35, |at| at % 2);
+}
+
+fn subscription_ends_within(most_updates: u64, n_at: fn(u64) -> u64) {
     let mut hall = Hall::new();
     hall.ask("read", json!({}));
     hall.ask("read", json!({}));
-    (1..=40).for_each(|n| hall.set_n(n));
+    (1..40).for_each(|at| hall.set_n(n_at(at)));
+    hall.set_n(40);
     let updates = hall.updates_sent();
     assert_eq!(hall.ask("read", json!({})), 40);
     (41..=50).for_each(|n| hall.set_n(n));
-    assert!(updates < 10 && hall.updates_sent() == updates, "{updates}, then {}", hall.updates_sent());
+    assert!(updates < most_updates && hall.updates_sent() == updates, "{updates}, then {}", hall.updates_sent());
     (0..3).for_each(|_| _ = hall.ask("read", json!({})));
     let fetches = hall.cluster.total(|counters| counters.fetches);
     for n in 51..=70 {
@@ -158,6 +165,67 @@ fn a_subscription_ends_when_its_updates_go_unread_and_returns_when_reads_do() {
     }
     assert_eq!(hall.cluster.total(|counters| counters.fetches), fetches);
     copies::check_cluster(&hall.cluster).unwrap();
+}
+
+#[test]
+fn one_long_gap_between_frequent_reads_does_not_end_a_subscription() {
+    let mut hall = Hall::new();
+    for n in 0..5 {
+        hall.ask("read", json!({}));
+        hall.set_n(n);
+    }
+    let fetches = hall.cluster.total(|counters| counters.fetches);
+    (0..=50).for_each(|n| hall.set_n(n));
+    assert_eq!(hall.ask("read", json!({})), 50);
+    assert_eq!(hall.cluster.total(|counters| counters.fetches), fetches);
+}
+
+/// The reader's node takes the owner's word that a state is public, and edits its replica in place under a handler that has read it.
+#[test]
+fn another_creator_sees_each_version_whole_and_no_private_field_of_any() {
+    const SPY: &str = "return { spy = function(_, event)
+        local first = world.read(event.args)
+        world.sleep(150)
+        local later = world.read(event.args)
+        return { { first.version, first.state }, { later.version, later.state } }
+    end }";
+    for seed in seeds(4) {
+        let mut cluster = world_of(Setup { seed, witnesses_calls: true, ..Setup::new(5, 1) });
+        let (mut random, avatar, spy) =
+            (fastrand::Rng::with_seed(seed), cluster.id_on(1, "ann"), cluster.id_on(5, "spy"));
+        let spy = Name::from(format!("{}:spy", region_of(&spy)));
+        cluster.deploy("spy", SPY).unwrap();
+        let state = json!({ "friends": vec!["a_friend"; 200], "pet": 0, "step": 0 });
+        cluster.create(&avatar, None, state, &[]).unwrap();
+        let Op::Create(mut create) = create_op(Some("spy"), json!({}), &[]) else { unreachable!() };
+        create.creator = Some("wren".into());
+        cluster.call(&spy, Op::Create(create)).unwrap();
+        let (mut states, mut spyings) = (BTreeMap::new(), Vec::new());
+        for step in 0..200 {
+            let set = match random.u8(..12) {
+                0 => json!({ "_pin": 1 }),
+                1 => json!({ "pet": { "tags": [{ "_a": 1 }] } }),
+                2 => json!({ "pet": { "tags": [{ "ba": 1 }] } }),
+                3..6 => json!({ "_pin": null, "pet": 0 }),
+                _ => json!({ "step": step % 50 }),
+            };
+            let write = Write { set: Packed::from_json(&set), ..Write::default() };
+            cluster.call(&avatar, Op::Write(write.into())).unwrap();
+            let view = cluster.get(&avatar).unwrap();
+            states.insert(view.version, Packed::from_bytes(view.state.bytes()).public().to_json());
+            spyings.extend(random.bool().then(|| cluster.begin_event(&spy, "spy", json!(avatar))));
+            cluster.run_for(random.u64(..200) * MS);
+            if step == 100 {
+                cluster.fail_over(&avatar);
+            }
+        }
+        let seen = Vec::from_iter(spyings.into_iter().flat_map(|it| cluster.wait_for_result(it)));
+        assert!(seen.len() > 50, "seed {seed}");
+        for view in seen.iter().flat_map(|views| views.as_array().unwrap()) {
+            assert_eq!(view[1], states[&view[0].as_u64().unwrap()], "seed {seed}");
+        }
+        copies::check_cluster(&cluster).unwrap();
+    }
 }
 
 #[test]

@@ -13,6 +13,9 @@ const READER: &str = "return {
         for at, id in event.args.ids do seen[at] = world.read(id).state.n end
         return seen
     end,
+    fresh = function(_, event)
+        for _, id in event.args.ids do world.read(id, { fresh = true }) end
+    end,
     together = function(_, event)
         local seen = {}
         for at, view in world.read_all(event.args.ids) do seen[at] = view.state.n end
@@ -164,6 +167,40 @@ fn a_cold_read_from_a_quiet_shard_of_a_known_node_takes_two_messages() {
     });
     assert_eq!(cluster.event(reader, "loop", json!({ "ids": [far] })), Ok(json!([0])));
     assert_eq!(*sent.borrow(), ["fetch", "answer"]);
+}
+
+#[test]
+fn a_cold_read_from_a_quiet_shard_of_an_unknown_node_asks_for_no_tie() {
+    let (cluster, reader) = &mut with_reader(1);
+    let far = cluster.object_on(6, "far", &[]);
+    cluster.run_for(10 * SECOND);
+    cluster.hold(|message| matches!(message, PeerMessage::WantReading { is_beacon: false, .. }));
+    assert_eq!(cluster.event(reader, "loop", json!({ "ids": [far] })), Ok(json!([0])));
+    assert!(cluster.held().is_empty());
+}
+
+#[test]
+fn a_cold_read_from_nearby_adds_at_most_four_messages_to_an_idle_cluster() {
+    let (cluster, reader, far) = &mut tied_to_node(1);
+    let sent = std::rc::Rc::new(std::cell::Cell::new(0));
+    let noted = sent.clone();
+    cluster.observe(move |packet| {
+        let is_readers = packet.is_between_nodes() && [packet.from, packet.to].contains(&1.into());
+        noted.set(noted.get() + if is_readers { packet.messages().len() } else { 0 });
+    });
+    // Heartbeats fall into some of the tries.
+    let mut fewest_for = |ids: &[Name]| {
+        let tries = (0..8).map(|_| {
+            cluster.run_for(1_130 * MS);
+            cluster.set_n(far, 0);
+            sent.set(0);
+            cluster.event(reader, "fresh", json!({ "ids": ids })).unwrap();
+            sent.get()
+        });
+        tries.min().unwrap()
+    };
+    let (with_read, without) = (fewest_for(std::slice::from_ref(far)), fewest_for(&[]));
+    assert!((without + 2..=without + 4).contains(&with_read), "{with_read} against {without}");
 }
 
 #[test]

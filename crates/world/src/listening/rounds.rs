@@ -14,6 +14,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 const TOPICS_PER_QUESTION: usize = 256;
 const TOPICS_PER_STEP: usize = 1_000;
+/// The sources share this many, and each has one at least.
 const TOPICS_PER_RENEWAL: usize = 32;
 /// The emitter keeps an ended topic until the round has passed it. So each hurries the round by this many.
 const RENEWALS_PER_ENDED_TOPIC: usize = 4;
@@ -118,11 +119,11 @@ impl Rounds {
     pub fn ask(&mut self, (own, reign): (ShardId, Reign), link: &mut Link) {
         if link.now >= self.next_renewal {
             self.next_renewal = link.now + RENEWAL_INTERVAL;
+            let share = TOPICS_PER_RENEWAL.div_ceil(self.by_shard.len().max(1));
             for (shard, round) in &mut self.by_shard {
                 let extra = std::mem::take(&mut round.extra);
                 let is_whole = previous::renews_every_topic(link.format);
-                round.owed =
-                    if is_whole { usize::MAX } else { round.owed.max(extra.saturating_add(TOPICS_PER_RENEWAL)) };
+                round.owed = if is_whole { usize::MAX } else { round.owed.max(extra.saturating_add(share)) };
                 round.owed = round.owed.min(round.topics.len());
                 self.ready.insert(*shard);
             }

@@ -1,10 +1,11 @@
 //! Taking the state and the items out of a view for its journey, and putting them back.
 
+use super::ties::Vouch;
 use super::{Replica, Replicas};
 use crate::context::Link;
 use crate::fast_paths::FastPath;
 use crate::{Parts, View};
-use lanternfall_model::changes::{Body, Splices, Step, is_large};
+use lanternfall_model::changes::{Body, Step, is_large};
 use lanternfall_model::{Items, Packed};
 
 impl Parts {
@@ -48,27 +49,42 @@ impl View {
 }
 
 impl Replica {
-    fn body_after(&self, steps: &[Step], revision: u64) -> Option<Body> {
-        let own = self.view.as_ref()?;
-        let (contents, steps) = (own.object.as_ref()?, Step::needed(steps, own.revision, revision)?);
-        let part_after = |part: Parts, old: &Packed, of_part: fn(&Step) -> &Splices| match self.parts.cover(part) {
-            true => Splices::apply_all(steps.iter().map(of_part), old),
-            false => Some(Packed::NIL),
-        };
-        let state = part_after(Parts::State, &contents.state, |step| &step.state)?;
-        Some(Body { state, items: Items(part_after(Parts::Items, &contents.items.0, |step| &step.items)?) })
+    /// Takes the body out of its view, and applies the steps that lead from there to `revision`. Also returns how much that has copied.
+    /// None, with nothing taken, if they do not fit.
+    fn take_body_after(&mut self, steps: &[Step], revision: u64, link: &mut Link) -> Option<(Body, usize)> {
+        let own = self.view.as_mut()?;
+        let (contents, steps) = (own.object.as_mut()?, Step::needed(steps, own.revision, revision)?);
+        let steps_for = |part: Parts| if self.parts.cover(part) { steps } else { &[] };
+        let (for_state, for_items) = (steps_for(Parts::State), steps_for(Parts::Items));
+        for_state.iter().try_fold(contents.state.bytes().len(), |length, step| step.state.length_after(length))?;
+        for_items.iter().try_fold(contents.items.0.bytes().len(), |length, step| step.items.length_after(length))?;
+        let (mut state, mut items) = (std::mem::take(&mut contents.state), std::mem::take(&mut contents.items.0));
+        let addresses = [&state, &items].map(|part| part.bytes().as_ptr());
+        for_state.iter().try_for_each(|step| step.apply_to_state(&mut state)).expect("the lengths fit");
+        for_items.iter().try_for_each(|step| step.items.apply_to(&mut items)).expect("the lengths fit");
+        let parts = [&state, &items].map(Packed::bytes).into_iter().zip(addresses);
+        let copied_bytes = parts.filter(|(part, address)| part.as_ptr() != *address).map(|(part, _)| part.len()).sum();
+        let has_changed = || steps.iter().any(|step| step.state.bytes() + step.items.bytes() > 0);
+        link.witness.note_path_if(FastPath::ReplicaEditedInPlace, || copied_bytes == 0 && has_changed());
+        link.witness.note_path_if(FastPath::PublicByOwnersWord, || for_state.last().is_some_and(|step| step.is_public));
+        Some((Body { state, items: Items(items) }, copied_bytes))
     }
 }
 
 impl Replicas {
-    /// Gives a view that has come as steps its body, and returns the parts that it then has. A view that is older than the replica
-    /// needs none. None means that the steps do not fit the replica, or that it has been dropped.
-    pub(super) fn complete(&self, view: &mut View, steps: &[Step], link: &mut Link) -> Option<Parts> {
-        let replica = self.table.get(&view.id)?;
-        if replica.view.as_ref()?.revision < view.revision {
-            view.set_body(replica.body_after(steps, view.revision)?);
-            link.witness.note_path(FastPath::ReplicaFromChanges);
+    /// Brings the replica up to a view that has come as steps. Returns the parts that it has, and how much has been copied. The view
+    /// is then no newer than the replica, so it only vouches for that. None means that the steps do not fit, or that there is no replica.
+    pub(super) fn catch_up(&mut self, view: &View, steps: &[Step], link: &mut Link) -> Option<(Parts, usize)> {
+        let replica = self.table.get_mut(&view.id)?;
+        let (parts, large_bytes) = (replica.parts, replica.large_bytes());
+        if replica.view.as_ref()?.revision >= view.revision {
+            return Some((parts, 0));
         }
-        Some(replica.parts)
+        let ((body, copied_bytes), mut whole) = (replica.take_body_after(steps, view.revision, link)?, view.clone());
+        whole.set_body(body);
+        self.large_bytes -= large_bytes;
+        self.accept(whole, parts, Vouch::default(), link);
+        link.witness.note_path(FastPath::ReplicaFromChanges);
+        Some((parts, copied_bytes))
     }
 }

@@ -1,5 +1,5 @@
-//! Large states as other creators see them. Finding a state's private fields takes a walk over all of it, and most states are
-//! read more often than they change.
+//! Large states that have private fields, as other creators see them. Leaving those out takes a copy, and most states are read more
+//! often than they change.
 
 use super::recent::Recent;
 use crate::context::Link;
@@ -15,14 +15,17 @@ pub struct PublicStates(Recent<usize, (Packed, Packed)>);
 impl PublicStates {
     #[inline]
     pub fn of(&mut self, state: &Packed) -> Packed {
-        if state.bytes().len() < LARGE_BYTES { state.public() } else { self.of_large(state) }
+        if state.bytes().len() >= LARGE_BYTES && state.has_private_field() {
+            self.of_large(state)
+        } else {
+            state.public()
+        }
     }
 
     fn of_large(&mut self, state: &Packed) -> Packed {
         let address = state.bytes().as_ptr().addr();
         let (state, public) = self.0.take(&address).unwrap_or_else(|| (state.clone(), state.public()));
-        let bytes =
-            state.bytes().len() + if public.bytes().as_ptr().addr() == address { 0 } else { public.bytes().len() };
+        let bytes = state.bytes().len() + public.bytes().len();
         self.0.keep(address, (state, public.clone()), bytes);
         public
     }
