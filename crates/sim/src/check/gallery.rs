@@ -92,7 +92,7 @@ impl Gallery {
         };
         cluster.deploy("gallery", include_str!("gallery.luau")).map_err(|error| error.to_string())?;
         // Every other object is large, so its replicas are edited in place.
-        let creation = |at| {
+        let creation = |at: usize| {
             let state = json!({ "song": 0, "songs": {}, "words": {}, "lyrics": "la".repeat(at % 2 * 600) });
             create_op(Some("gallery"), state, &[])
         };

@@ -144,7 +144,7 @@ fn replicas_follows_and_streams_get_changes_whoever_joins_and_whatever_they_may_
 fn a_subscription_ends_when_its_updates_go_unread_and_returns_when_reads_do() {
     // Numbers from 64 on take another byte, so the first list's updates each copy the state. The second's edit it in place.
     subscription_ends_within(10, |at| at % 2 * 100);
-    subscription_ends_within(35, |at| at % 2);
+    subscription_ends_within(25, |at| at % 2);
 }
 
 fn subscription_ends_within(most_updates: u64, n_at: fn(u64) -> u64) {
@@ -175,8 +175,8 @@ fn one_long_gap_between_frequent_reads_does_not_end_a_subscription() {
         hall.set_n(n);
     }
     let fetches = hall.cluster.total(|counters| counters.fetches);
-    (0..=50).for_each(|n| hall.set_n(n));
-    assert_eq!(hall.ask("read", json!({})), 50);
+    (0..=40).for_each(|n| hall.set_n(n));
+    assert_eq!(hall.ask("read", json!({})), 40);
     assert_eq!(hall.cluster.total(|counters| counters.fetches), fetches);
 }
 
@@ -210,7 +210,7 @@ fn another_creator_sees_each_version_whole_and_no_private_field_of_any() {
                 _ => json!({ "step": step % 50 }),
             };
             let write = Write { set: Packed::from_json(&set), ..Write::default() };
-            cluster.call(&avatar, Op::Write(write.into())).unwrap();
+            cluster.call(&avatar, Op::Write(write)).unwrap();
             let view = cluster.get(&avatar).unwrap();
             states.insert(view.version, Packed::from_bytes(view.state.bytes()).public().to_json());
             spyings.extend(random.bool().then(|| cluster.begin_event(&spy, "spy", json!(avatar))));

@@ -186,7 +186,7 @@ fn a_cold_read_from_nearby_adds_at_most_four_messages_to_an_idle_cluster() {
     let noted = sent.clone();
     cluster.observe(move |packet| {
         let is_readers = packet.is_between_nodes() && [packet.from, packet.to].contains(&1.into());
-        noted.set(noted.get() + if is_readers { packet.messages().len() } else { 0 });
+        noted.set(noted.get() + if is_readers { packet.messages::<PeerMessage>().len() } else { 0 });
     });
     // Heartbeats fall into some of the tries.
     let mut fewest_for = |ids: &[Name]| {

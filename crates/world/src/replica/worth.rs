@@ -1,48 +1,27 @@
-//! Whether a subscription pays: its updates between two reads must cost less than the fetch that they save.
+//! Whether a subscription pays: its updates must cost less than the fetches that they save.
 //!
 //! Costs are in bytes of frame, or in the work that as many would take.
 
 use lanternfall_model::Micros;
 
 /// A fetch also makes its reader wait, so it is priced at about twice its work.
-const FETCH_COST: usize = 8 << 10;
-const MESSAGE_COST: usize = 256;
+const FETCH_COST: u32 = 8 << 10;
+const MESSAGE_COST: usize = 448;
 /// Copying a body is this much cheaper than sending it.
 const COPIES_PER_SENDING: usize = 8;
-/// A subscription keeps what its reads have saved, up to so many fetches. So one long gap between frequent reads does not end it.
-const FETCHES_SAVED: usize = 2;
+/// A subscription keeps what its reads have saved, up to this much. So one long gap between frequent reads does not end it.
+const MOST_SAVED: u32 = 3 * FETCH_COST;
 
 #[derive(Clone, Copy)]
 pub struct Worth {
-    /// What its reads have saved, less what its updates have cost. It counts the next read too.
-    balance: u32,
-    /// How soon after a read the updates last used up that balance.
+    /// What its reads have saved, less what its updates had cost until the last read. It counts the next read too.
+    saved: u32,
+    /// Of the updates since the last read.
+    unread_cost: u32,
+    /// How long its updates took to cost as much as a fetch, when they last ended a subscription.
     pays_within: u32,
-}
-
-impl Worth {
-    pub const UNKNOWN: Worth = Worth { balance: FETCH_COST as u32, pays_within: u32::MAX };
-
-    /// Says whether a subscription would have paid for a read that comes this long after the last.
-    #[inline]
-    pub fn note_read(&mut self, gap: Micros, is_subscribed: bool) -> bool {
-        let kept = if is_subscribed { self.balance as usize } else { 0 };
-        self.balance = (kept + FETCH_COST).min((FETCHES_SAVED + 1) * FETCH_COST) as u32;
-        gap <= self.pays_within.into()
-    }
-
-    /// Says whether the subscription still pays. `gap` is the time since the last read.
-    #[inline]
-    pub fn note_update(&mut self, Carriage { sent_bytes, copied_bytes }: Carriage, gap: Micros) -> bool {
-        // A fetch would have to bring these changes too, once.
-        let pays = self.balance as usize >= MESSAGE_COST;
-        let cost = MESSAGE_COST + sent_bytes + copied_bytes / COPIES_PER_SENDING;
-        self.balance = (self.balance as usize).saturating_sub(cost) as u32;
-        if !pays {
-            self.pays_within = gap.min(u32::MAX.into()) as u32;
-        }
-        pays
-    }
+    /// Between reads, of which each counts twice as much as the one before.
+    mean_gap: u32,
 }
 
 /// What it has taken to bring one update into a replica.
@@ -50,4 +29,37 @@ impl Worth {
 pub struct Carriage {
     pub sent_bytes: usize,
     pub copied_bytes: usize,
+}
+
+impl Worth {
+    pub const UNKNOWN: Worth = Worth { saved: FETCH_COST, unread_cost: 0, pays_within: u32::MAX, mean_gap: 0 };
+
+    /// Says whether a subscription would pay for reads that come as they lately have. `gap` is the time since the last.
+    #[inline]
+    pub fn note_read(&mut self, gap: Micros, is_subscribed: bool) -> bool {
+        if is_subscribed {
+            let left = self.saved.saturating_sub(std::mem::take(&mut self.unread_cost));
+            self.saved = (left + FETCH_COST).min(MOST_SAVED);
+            return true;
+        }
+        // A longer silence says no more, and would be remembered for long.
+        let gap = gap.min(self.pays_within.saturating_mul(4).into()) as u32;
+        *self = Worth { saved: FETCH_COST, unread_cost: 0, mean_gap: self.mean_gap.midpoint(gap), ..*self };
+        self.mean_gap <= self.pays_within
+    }
+
+    /// Says whether the subscription still pays. `gap` is the time since the last read.
+    #[inline]
+    pub fn note_update(&mut self, Carriage { sent_bytes, copied_bytes }: Carriage, gap: Micros) -> bool {
+        // A fetch would have to bring these changes too, once.
+        let pays = self.unread_cost as usize + MESSAGE_COST <= self.saved as usize;
+        let cost = MESSAGE_COST + sent_bytes + copied_bytes / COPIES_PER_SENDING;
+        self.unread_cost = self.unread_cost.saturating_add(cost as u32);
+        if !pays {
+            let gap = gap.min(u32::MAX.into());
+            self.pays_within = (gap * u64::from(FETCH_COST) / u64::from(self.saved)) as u32;
+            self.mean_gap = gap as u32;
+        }
+        pays
+    }
 }
