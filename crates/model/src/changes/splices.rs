@@ -224,6 +224,8 @@ mod tests {
         let (old, new) = (Packed::from_json(old), Packed::from_json(new));
         let splices = Splices::between(&old, &new);
         let encoded = crate::wire::encode(&splices);
+        let listed: Vec<(usize, usize, bytes::Bytes)> = crate::wire::decode(&encoded).unwrap();
+        assert!(listed.iter().map(|(kept, dropped, added)| (*kept, *dropped, &added[..])).eq(splices.edits()));
         assert_eq!(crate::wire::decode::<Splices>(&encoded).unwrap().apply(&old), Some(new));
         encoded.len()
     }

@@ -123,7 +123,9 @@ impl Owner {
     }
 
     fn clock_due_ms(&self) -> Option<u64> {
-        let is_needed = || self.triggers.timers.next_ms().is_some() || self.running.handlers.next_ms().is_some();
+        // A handler that is not in the log starts again after a restart, so its waits need no clock there.
+        let has_logged_waits = || !self.books.handlers.is_empty() && self.running.handlers.next_ms().is_some();
+        let is_needed = || self.triggers.timers.next_ms().is_some() || has_logged_waits();
         (self.books.unsaved_bytes() == 0 && is_needed()).then_some(self.books.clock_ms + CLOCK_INTERVAL_MS)
     }
 
