@@ -696,6 +696,13 @@ A second reader, who wrote none of these, accepts all four.
 | The colliding maps | As strict, since `type` no longer looks into a map. A map that is too slow is now filled only in part, so the reader added a test that no such part is ever stored. |
 | The runaway loop | Justified. The old keys now count about 1.6 ms of the stretch's 6. The new ones pass the 48 bytes that a sort skips, so they reach the costly path. |
 
+## Since 0.3.0: replicas that are edited in place
+
+| Test | Change | Why | Verdict |
+|---|---|---|---|
+| `a_subscription_ends_when_its_updates_go_unread_and_returns_when_reads_do` | Its limit of 10 unread updates now holds for updates that copy the state. It also runs with updates in place, with a limit of 25. | An update in place no longer costs by the object's size. | Not yet judged |
+| The simulator's gallery | Every other object has 1.2 KB more state, and idols gain and lose a private field | So that seeds edit replicas in place | Not yet judged |
+
 ## Since 0.3.0: the store of code
 
 | Test | It asked for | It asks for |

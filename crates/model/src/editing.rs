@@ -35,9 +35,24 @@ impl Packed {
         Some(())
     }
 
+    /// Starts loading a large value that is about to be changed into the processor's cache.
+    #[inline]
+    pub fn prefetch_for_change(&self) {
+        if let Some(facts) = self.0.facts() {
+            crate::prefetch(facts);
+            crate::prefetch::prefetch_long(self.bytes());
+        }
+    }
+
+    #[inline]
+    pub(crate) fn prefetch_facts(&self) {
+        self.0.facts().into_iter().for_each(crate::prefetch);
+    }
+
     /// `merge` for a map that has these facts. Only the new fields are written, and the result knows where they are.
     #[inline(never)]
     pub(crate) fn merge_large(&self, facts: &Facts, other: &Packed, combine: &mut Combine) -> Packed {
+        self.prefetch_for_change();
         with_writer(|writer| {
             let (mut kept, mut edits) = (self.fields(), SmallVec::<[_; 8]>::new());
             let (mut origin, mut is_public) = (Origin::of(facts), facts.secrecy() == Secrecy::Public);

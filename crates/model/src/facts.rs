@@ -9,7 +9,7 @@ use std::sync::atomic::{AtomicU8, AtomicU64, Ordering::Relaxed};
 
 /// A smaller value has no facts.
 pub const LARGE_BYTES: usize = 1 << 10;
-const RUNS: usize = 4;
+pub const RUNS: usize = 4;
 
 /// Whether a value has a private field at any depth.
 #[derive(Clone, Copy, PartialEq)]
@@ -37,25 +37,14 @@ pub struct Origin {
 }
 
 /// The fields that are read most come last, beside the value's first bytes.
+#[derive(Default)]
 #[repr(C)]
 pub struct Facts {
     pub landmarks: Mutex<Landmarks>,
     pub origin: Origin,
-    /// No other bytes in this process have had it.
-    serial: u64,
+    /// 0 until a value is made from this one. No other bytes in this process have had it.
+    serial: AtomicU64,
     secrecy: AtomicU8,
-}
-
-impl Default for Facts {
-    fn default() -> Facts {
-        static NEXT_SERIAL: AtomicU64 = AtomicU64::new(1);
-        Facts {
-            landmarks: Mutex::default(),
-            origin: Origin::default(),
-            serial: NEXT_SERIAL.fetch_add(1, Relaxed),
-            secrecy: AtomicU8::new(Secrecy::Unknown as u8),
-        }
-    }
 }
 
 impl Facts {
@@ -70,13 +59,17 @@ impl Facts {
 
     /// Where this value may differ from `other`, if it was made from that.
     pub fn runs_since(&self, other: &Facts) -> Option<&[Run]> {
-        (self.origin.parent == other.serial).then(|| &self.origin.runs[..self.origin.count.into()])
+        (self.origin.parent != 0 && self.origin.parent == other.serial.load(Relaxed))
+            .then(|| &self.origin.runs[..self.origin.count.into()])
     }
 }
 
 impl Origin {
     pub fn of(parent: &Facts) -> Origin {
-        Origin { parent: parent.serial, ..Origin::default() }
+        static NEXT_SERIAL: AtomicU64 = AtomicU64::new(1);
+        let unused = NEXT_SERIAL.fetch_add(1, Relaxed);
+        let parent = parent.serial.compare_exchange(0, unused, Relaxed, Relaxed).err().unwrap_or(unused);
+        Origin { parent, ..Origin::default() }
     }
 
     /// Runs must come in order. Once there is no room for more, the last one grows.

@@ -3,6 +3,7 @@
 const LINE_BYTES: usize = 64;
 /// The processor fetches the rest of a longer value ahead by itself.
 const MOST_BYTES: usize = 12 * LINE_BYTES;
+const MOST_LONG_LINES: usize = 64;
 
 #[inline(always)]
 pub fn prefetch<T: ?Sized>(value: &T) {
@@ -21,6 +22,12 @@ pub fn prefetch_room<T>(queue: &std::collections::VecDeque<T>, pushes: usize) {
 #[inline(always)]
 pub fn prefetch_spare<T>(vector: &[T], pushes: usize) {
     prefetch_bytes(vector.as_ptr_range().end.cast(), pushes * size_of::<T>());
+}
+
+/// For bytes that are about to be searched, by jumps that would each wait, and then copied.
+#[inline]
+pub(crate) fn prefetch_long(bytes: &[u8]) {
+    bytes.iter().step_by(LINE_BYTES).take(MOST_LONG_LINES).for_each(|byte| prefetch_line(byte));
 }
 
 /// Any address will do. With no bytes, it is the line that has `start`.

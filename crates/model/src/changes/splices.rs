@@ -3,11 +3,12 @@
 //! It is found by following the values' structure, and is applied as plain edits of bytes.
 
 use crate::editing::Edit;
-use crate::facts::Run;
+use crate::facts::{RUNS, Run};
 use crate::packed::{Fields, Writer, take_chunk, take_varint, with_writer};
 use crate::small_bytes::SmallBytes;
-use crate::{Packed, Value};
+use crate::{Packed, Value, prefetch};
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 use std::ops::Range;
 
 /// How far ahead a list is searched for an element, to tell one that was added or removed from one that changed.
@@ -61,6 +62,17 @@ impl Splices {
     /// About how much log it takes.
     pub fn bytes(&self) -> usize {
         self.edits().map(|(_, _, added)| 4 + added.len()).sum()
+    }
+
+    /// Starts loading what `apply_to` will write into the processor's cache.
+    pub fn prefetch(&self, value: &Packed) {
+        let (Some(facts), mut rest) = (value.0.facts().filter(|_| !self.0.get().is_empty()), value.bytes()) else {
+            return;
+        };
+        prefetch(facts);
+        for (kept, dropped, _) in self.edits() {
+            rest.split_off(..kept).and_then(|_| rest.split_off(..dropped)).into_iter().for_each(prefetch);
+        }
     }
 
     /// The length that they give a value of this length. None if they reach past its end.
@@ -169,14 +181,18 @@ impl Finder<'_> {
     }
 
     fn runs(&mut self, old: &[u8], runs: &[Run]) {
-        let (mut old_at, mut new_at) = (0, 0);
-        for run in runs {
+        let (new, mut old_at, mut new_at) = (self.new, 0, 0);
+        let parts = runs.iter().map(|run| {
             let (old_start, old_end, new_end) = (run.old_start as usize, run.old_end as usize, run.new_end as usize);
-            self.keep(&old[old_at..old_start]);
-            let both = [&old[old_start..old_end], &self.new[new_at + old_start - old_at..new_end]];
-            let [olds, news] = both.map(|fields| Members(Value::Map(Fields(fields)), fields));
+            let both = [&old[old_start..old_end], &new[new_at + old_start - old_at..new_end]];
+            both.into_iter().for_each(prefetch);
+            let unchanged = &old[std::mem::replace(&mut old_at, old_end)..old_start];
+            new_at = new_end;
+            (unchanged, both.map(|fields| Members(Value::Map(Fields(fields)), fields)))
+        });
+        for (unchanged, [olds, news]) in SmallVec::<[_; RUNS]>::from_iter(parts) {
+            self.keep(unchanged);
             self.members(olds, news);
-            (old_at, new_at) = (old_end, new_end);
         }
     }
 

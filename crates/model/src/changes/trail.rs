@@ -27,9 +27,18 @@ impl Trail {
         self.0.as_ref().map_or(0, |kept| kept.body.bytes() + kept.steps_bytes + 128 * (1 + kept.steps.len()))
     }
 
+    /// Starts loading it into the processor's cache.
     #[inline]
     pub fn prefetch(&self) {
         self.0.as_deref().into_iter().for_each(crate::prefetch);
+    }
+
+    /// The same for what `note` will look at next, once the first has come.
+    #[inline]
+    pub fn prefetch_further(&self) {
+        let Some(Kept { body, steps, .. }) = self.0.as_deref() else { return };
+        body.state.prefetch_facts();
+        crate::prefetch_room(steps, 1);
     }
 
     /// This view is about to be sent. It has no body if the object is small or absent.

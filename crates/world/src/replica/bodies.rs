@@ -4,7 +4,7 @@ use super::ties::Vouch;
 use super::{Replica, Replicas};
 use crate::context::Link;
 use crate::fast_paths::FastPath;
-use crate::{Parts, View};
+use crate::{Feed, Parts, View};
 use lanternfall_model::changes::{Body, Step, is_large};
 use lanternfall_model::{Items, Packed};
 
@@ -72,6 +72,18 @@ impl Replica {
 }
 
 impl Replicas {
+    /// Starts loading what these messages will change into the processor's cache.
+    pub fn warm_feeds<'a>(&self, feeds: impl Iterator<Item = &'a Feed> + Clone) {
+        self.warm(feeds.clone().filter_map(|feed| Some(&feed.view()?.id)));
+        for feed in feeds {
+            if let Feed::Changes { steps, view, .. } = feed
+                && let Some(contents) = self.newest(&view.id).and_then(|own| own.object.as_ref())
+            {
+                steps.last().into_iter().for_each(|step| step.state.prefetch(&contents.state));
+            }
+        }
+    }
+
     /// Brings the replica up to a view that has come as steps. Returns the parts that it has, and how much has been copied. The view
     /// is then no newer than the replica, so it only vouches for that. None means that the steps do not fit, or that there is no replica.
     pub(super) fn catch_up(&mut self, view: &View, steps: &[Step], link: &mut Link) -> Option<(Parts, usize)> {

@@ -20,6 +20,7 @@ pub fn patch_of(object: &Object, write: &Write) -> Result<Packed, Error> {
     if !write.add.has_fields() {
         return Ok(write.set.clone());
     }
+    object.state.prefetch_for_change();
     let (mut kept, mut set, mut failed) = (object.state.fields().peekable(), write.set.fields().peekable(), None);
     let patch = write.set.merge(&write.add, |field, _, amount, writer| {
         let old = advance_to(&mut set, field).or_else(|| advance_to(&mut kept, field)).unwrap_or_default();
