@@ -168,6 +168,16 @@ fn subscription_ends_within(most_updates: u64, n_at: fn(u64) -> u64) {
 }
 
 #[test]
+fn a_new_subscription_ends_at_once_if_its_updates_come_far_faster_than_its_reads() {
+    let mut hall = Hall::new();
+    hall.ask("read", json!({}));
+    hall.cluster.run_for(6 * SECOND);
+    hall.ask("read", json!({}));
+    (1..=40).for_each(|n| hall.set_n(n));
+    assert!(hall.updates_sent() <= 5, "{}", hall.updates_sent());
+}
+
+#[test]
 fn one_long_gap_between_frequent_reads_does_not_end_a_subscription() {
     let mut hall = Hall::new();
     for n in 0..5 {
