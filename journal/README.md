@@ -16,6 +16,7 @@ One page for each design decision: the problem, the options with their numbers, 
 - [Goods](goods.md): properties in place of a count, and a mint that costs a draft nothing
 - [Changed items](changed-items.md): a large inventory is streamed once
 - [Changed fields, and a stream's cursor](changed-fields.md)
+- [Facts of large values](facts-of-values.md), replicas that are edited in place, and what a cold read sends
 - [Stubs of any size, and the order of a loop](large-stubs.md)
 - [One tie for all of a node's shards](node-ties.md)
 - [Presence](presence.md): a numbered stay fences each game server
