@@ -14,6 +14,7 @@ use lanternfall_model::{Code, Items, MAP_OBJECT, MS, Name, Offer, Packed, Princi
 use lanternfall_sim::Cluster;
 use lanternfall_sim::cluster::{ClientIndex, Crash, Setup, create_op, event_op};
 use lanternfall_sim::rolling::{NEWER, OLDER};
+use lanternfall_world::PeerMessage;
 use serde_json::{Value as Json, json};
 use std::collections::BTreeSet;
 
@@ -213,10 +214,8 @@ fn a_game_server_places_only_its_own_avatars_items_in_its_own_regions() {
 
 #[test]
 fn a_packing_loses_no_change_that_comes_before_its_verdict() {
-    for handler in ["save", "save_slowly", "save_after_spinning"] {
-        // A long turn then takes many steps, and the vote comes between two.
-        let cluster = &mut world_of(Setup { step_gap: 5 * MS, ..Setup::new(5, 1) });
-        furnish(cluster);
+    for handler in ["save", "save_slowly"] {
+        let cluster = &mut town();
         let (avatar, region) = (cluster.object_on(3, "far", &[]), cluster.id_on(1, "plot"));
         let item = buy(cluster, &avatar, json!(null));
         let id = place(cluster, &avatar, &item, Some(&region)).unwrap();
@@ -228,6 +227,27 @@ fn a_packing_loses_no_change_that_comes_before_its_verdict() {
         let item = cluster.wait_for_result(packing).unwrap();
         assert_eq!(json!(cluster.get(&avatar).unwrap())["properties"][item.as_str().unwrap()]["saved"], "blue");
     }
+}
+
+#[test]
+fn a_vote_that_comes_amid_a_long_turn_waits_for_its_end() {
+    let cluster = &mut world_of(Setup { step_gap: MS, ..Setup::new(5, 1) });
+    furnish(cluster);
+    let (avatar, region) = (cluster.object_on(3, "far", &[]), cluster.id_on(1, "plot"));
+    let item = buy(cluster, &avatar, json!(null));
+    let id = place(cluster, &avatar, &item, Some(&region)).unwrap();
+    let other = client(cluster, Role::Operator, "other", None);
+    ask(cluster, other, Call::new(&*id, event_op("save", json!(null), None, None))).unwrap();
+    cluster.run_for(SECOND);
+    cluster.hold(|message| matches!(message, PeerMessage::Vote { .. }));
+    let packing = cluster.begin(&id, Packing::request(None));
+    cluster.await_held();
+    let saving = cluster.submit(other, Call::new(&*id, event_op("save_after_spinning", json!("blue"), None, None)));
+    cluster.run_for(4 * MS);
+    cluster.let_go();
+    cluster.wait(saving).unwrap();
+    let item = cluster.wait_for_result(packing).unwrap();
+    assert_eq!(json!(cluster.get(&avatar).unwrap())["properties"][item.as_str().unwrap()]["saved"], "blue");
 }
 
 /// The thing's owner is far away, so the trick is played many times during each vote.

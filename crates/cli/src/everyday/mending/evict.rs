@@ -5,7 +5,7 @@
 use super::live::{World, persistently};
 use crate::everyday::Common;
 use crate::everyday::archive::check_operator;
-use crate::everyday::backup::unexpected;
+use crate::everyday::backup::{progress, unexpected};
 use anyhow::{Result, bail, ensure};
 use futures_util::{StreamExt, stream};
 use lanternfall_model::limits::LIST_PAGE;
@@ -85,18 +85,24 @@ impl Args {
 
     async fn clear(&self, world: World<'_>) -> Result<Round, Error> {
         let (mut round, mut after) = (Round::default(), Name::default());
+        // Its length grows as the pages come.
+        let progress = progress(0);
         loop {
             let list = || Op::List { after: after.clone(), limit: LIST_PAGE as u32 };
             let page = persistently(async || world.ask(&self.region, list()).await).await?;
             let Reply::Ids(ids) = page else { return Err(unexpected()) };
             let evictions = stream::iter(ids.iter().filter(|id| self.may_evict(id))).map(|id| self.evict(world, id));
-            for outcome in evictions.buffer_unordered(AT_ONCE).collect::<Vec<_>>().await {
+            progress.inc_length(ids.iter().filter(|id| self.may_evict(id)).count() as u64);
+            for outcome in evictions.buffer_unordered(AT_ONCE).inspect(|_| progress.inc(1)).collect::<Vec<_>>().await {
                 match outcome {
                     Ok(is_deleted) => round.deleted += usize::from(is_deleted),
                     Err(error) => round.failures.push(error),
                 }
             }
-            let Some(last) = ids.last().filter(|_| ids.len() == LIST_PAGE) else { return Ok(round) };
+            let Some(last) = ids.last().filter(|_| ids.len() == LIST_PAGE) else {
+                progress.finish_and_clear();
+                return Ok(round);
+            };
             after = last.clone();
         }
     }
