@@ -61,24 +61,28 @@ Seeds 1 to 200 read 470 shards' increments, of which 19 crossed a split and 45 a
 
 ## Measured
 
-`scripts/measure-archive`, with a debug build. Four nodes and the command shared four cores of a very busy host, and all files were in memory. So trust the ratios, and not the times.
+`scripts/measure-archive`, with a `quick` build on eight cores of a busy host, and all files in memory. Four nodes had four of the cores, and each part had one.
 
-| Ten million small objects | Bytes | Time | CPU of the busiest process |
+| Ten million small objects | Bytes | Time, s | CPU of the busiest process, s |
 |---|---|---|---|
-| A whole backup | 173.6 MB | 18.0 s | 20.3 s |
-| An increment after a change of 1%, three times | 4.97 MB, or 2.9% | 1.3, 1.3 and 1.8 s | 0.5 s |
-| A whole backup in four parts, on the same four cores | 184.0 MB | 13.1 s | 5.9 s |
+| A whole backup | 172 MB | 14.7, 12.2, 12.6; 10.2, 10.9 | 14.6, 12.1, 12.2; 10.1, 10.9 |
+| An increment after a change of 1% | 4.98 MB, or 2.9% | 0.65, 0.67, 0.57 | 0.3 |
+| A whole backup in four parts | 172 to 182 MB | 5.2, 4.5, 5.3; 4.1, 3.5 | 4.7, 3.7, 3.9; 3.9, 3.1 |
 
-Four parts cut the busiest process's CPU 3.5-fold. They had no cores of their own, so the goal of a third of the time is not shown.
-At 300,000 objects, a chain of three increments took 2.6 s to restore, with 3.1 s of CPU. Four parts took 2.5 s, with 1.0 s in the busiest. Ten million were not restored.
+Four parts were 2.8, 2.7, 2.4, 2.5 and 3.1 times as fast as one, so the goal of three is missed here. The servers' cores were partly idle. The busiest part took 15 to 55% more than a quarter of one part's CPU, probably since the host's cores slow each other. Separate machines were not tried.
 
-`audit --item` read 100 million rows from one file in 15.6 s, on one core. Limited to 256 MiB of data, it took 17.1 s.
+A chain of two million objects took 18.3 and 16.8 s to restore. Four parts took 8.6 and 11.7 s, with a third of the CPU in the busiest. They waited for the rest of the time, for a cause that was not profiled. Ten million were not restored.
 
-Each run below had 50,000 objects and 20 s of load, with a backup every 20 s, which is 15 times the default.
+`audit --item` read 100 million rows from one file in 15.6 s, on one core of a debug build. Limited to 256 MiB of data, it took 17.1 s.
 
-| Load | Servers' CPU without an archiver, s | With one | p99 without, ms | With one |
+Each pair below is a run without an archiver and then one with it.
+
+| Load | Increments | Length of a run | Servers' CPU that the archiver adds | p99 with it, ms |
 |---|---|---|---|---|
-| `market`, 2,000 a second | 15.2, 15.7, 15.3 | 17.1, 15.9, 15.6 | 36, 36, 35 | 49, 48, 37 |
-| `world`, 3,000 a second | 16.3 | 18.9 | 23 | 23 |
+| `market`, 20,000 a second | None | 15 s | 1.0, 1.3 and 19% | 28 to 31 |
+| The same | Every 60 s | 62 s | 2.8% | 132, and 177 without |
+| The same | Every 10 s | 12 s | 7.6, 7.4, -2.1 and 9.9% | 87 to 510, and 159 to 371 without |
+| `world`, 40,000 a second | Every 8 s | 10 s | 1.2 and 5.6% | 21 |
 
-Under `market` the medians differ by 4.3%, and the worst pair by 12%. The one pair of `world` differs by 16%, and the cause was not found. The instructions of an event were not counted.
+Runs without an archiver differ by up to 26% among themselves, which explains the pair with 19%, and probably an earlier pair of `world` with 16%. The host was overloaded during the second and third rows.
+Copying the history costs about 1%, and an increment under `market` about 0.8 s of CPU. At the default of five minutes, that is another 0.3%.

@@ -17,3 +17,5 @@ On a board of a million, `top` charges 19 µs for a whole request that reads a r
 `lanternfall bench workloads/leaderboard --variant rank --rate 2000`, in a development build on four shared cores, with every answer right.
 
 A mistake was planted in the count of a turn's own changes, and the story that compares ranks with a sorted list found it.
+
+In `scripts/measure-things`, a handler's 100 ranks at scattered places among a million scores took 7 µs each in the median round, and 10 in the worst. That was a debug build too.

@@ -32,14 +32,22 @@ The thing's own item is guarded in `can_exchange`, through which every trade, tr
 
 Seeds 3, 7, … 199 placed 94 things, packed 61 and began 47 packings again. A planted mistake, which left the object behind when its item was renamed, was found by `things` in 11 of the first 25.
 
-Stories found these planted mistakes: a seal that refuses nothing, a minute that never ends, a verdict that ignores a new `saved`, and a hidden attachment's view or emit in a stream.
+Stories found these planted mistakes: a seal that refuses nothing, a seal that outlasts its packing, a minute that never ends, a verdict amid a turn or one that ignores a new `saved`, a replay that takes a thing's id with no note, and a hidden attachment's view or emit in a stream.
+None found a proof of plain code that takes `self.owner` for nil. The seeds do not draw the hiding of attachments.
 
-Median waits over HTTP, from 60 rounds of one client on four shared cores, in a development build. CPU was not measured.
+**A way to resist that is left.** A maker can give the owner 2^53 - 1 of her goods, and put one more in the thing. The packing then gets `limit` until a game server burns the owner's, or an operator names another holder.
+A bound on the thing's counts would not help, and burning the thing's goods at any `limit` would lose those of an owner who is merely full.
 
-| Kinds that the player has | Purchase with a mint | Place | Pack | Pack with a new `saved` |
+## Cost
+
+`scripts/measure-things`, with a debug build, four nodes on eight cores of a busy host, and folders in memory. Each figure is all servers' CPU for one request over HTTP batches, in µs: the median of 9 or 18 rounds of 1,000, and their range.
+
+| Kinds that the player has | Purchase | Place | Pack | Pack with a new `saved` |
 |---|---|---|---|---|
-| About 30 | 10.1 ms | 13.3 | 9.1 | 6.5 |
-| About 2,030 | 9.2 ms | 12.0 | 8.8 | 6.1 |
+| 30 | 68 (56-99) | 125 (90-168) | 102 (72-155) | 108 (92-126) |
+| 2,000 | 95 (79-120) | 161 (127-211) | 142 (124-166) | 149 (139-175) |
+
+So a placing costs 1.7 to 1.8 purchases, and a packing 1.5 to 1.6. A placing has one more round trip, which asks for the item's properties.
 
 ## Ids across the upgrade
 
