@@ -88,3 +88,43 @@ The walks come first: they are the simplest to remove, and they grow with the wo
 This profile is at a quarter of the intended rate. At the full rate, the rows that follow requests will weigh more, and the walks and ticks less.
 
 `scripts/count city` counts a world of 40,000 objects at 2,000 events a second on eight simulated nodes, which keeps the city's ratio of objects to events.
+
+## The account at full rate
+
+Commit `492d68c6` answers `frozen` at 40,000 events a second on four nodes for 92 µs an event, on a quiet machine. Three times 0.3.0's answers for each core would be 37 µs.
+These shares are of 8,757 stacks from all four nodes. The host was busy and the nodes refused six requests in ten, so the rows for sockets and admission weigh too much, and only their order can be trusted.
+
+| Cause | Share | Detail |
+|---|---|---|
+| Events' first turns | 18% | The engine has 10%. Of that, first loads of scripts have 1.5%, and reads 1.8%. |
+| Sockets, in the kernel | 17% | With 200 clients, nearly every request and answer is a packet. |
+| The switch | 12% | A third is copying. |
+| Handlers that wait | 10% | |
+| Peers' messages, and releasing outputs | 10% | |
+| Timers and watches' runs | 9% | |
+| Snapshots and the log's writes | 7% | |
+| Clients' frames and admission | 6% | |
+| Huge pages and page faults | 6% | |
+| Creators' queues | 4% | |
+
+One cluster then ran the streams in turn for 3 s each, at 20,000 a second. Only the nodes' own threads were counted, and the same stream differed by up to 27 µs between its two turns.
+
+| Load | µs an event |
+|---|---|
+| The whole mix | 123 to 170 |
+| `inspect` alone, which only reads its own state | 56, 83 |
+| Each of the streams that read an avatar, move one, or change their own object | 72 to 106 |
+| A quarter `call`, the rest `inspect` | 102 |
+| An eighth of handlers that wait twice, the rest `inspect` | 84 to 98 |
+
+**The cheapest request costs about half as much as the mix.** That half is the packets, the beats and the timers, and no handler's work. With no requests at all, the city took 1.0 core. With [batches of timers](marked-ticks.md) it took 0.56, in a later run on the same busy host.
+
+| Floor, estimated | µs an event |
+|---|---|
+| A packet each way, in this machine's kernel | 12 |
+| 1.7 handlers of about 2 µs, with their code fetched ahead | 3.5 |
+| Ten misses of the cache that nothing overlaps, for rows, replicas and sessions | 2 |
+| The log and replicas' updates, as in `world` | 3 |
+| The fixed cost of beats, at `world`'s 0.9 of a core | 22 |
+
+That is about 42 µs, so the aim needs a longer or cheaper beat even if all else were at its floor.

@@ -136,14 +136,17 @@ function crier.start(self, event)
     world.every(event.args, "_tick")
 end
 function crier._tick(self)
-    if self.state.cries then world.emit("hour", (world.now() - self.state.since + 200) // 4000) end
+    if self.state.cries then
+        print("hour", (world.now() - self.state.since + 200) // 4000)
+        world.emit("hour")
+    end
     if self.state.period then
         self.state.ticks += 1
         self.state.latest = math.max(self.state.latest, world.now() - self.state.since - self.state.ticks * self.state.period)
     end
 end
 function crier.listen(_, event) world.listen(event.args, "hour", "_hear") end
-function crier._hear(self, event) table.insert(self.state.heard, event.args.data) end
+function crier._hear(self) self.state.heard += 1 end
 return crier"#;
 
 /// Their ticks are a few milliseconds apart.
@@ -179,7 +182,7 @@ fn ticks_that_change_nothing_make_no_entries() {
 fn a_tick_whose_only_effect_is_an_emit_does_not_run_again_under_the_next_owner() {
     let (mut cluster, ids) = criers(1, &json!({ "cries": true }), PERIOD_MS);
     let (began, ear) = (cluster.now(), cluster.id_on(2, "ear"));
-    cluster.create(&ear, Some("crier"), json!({ "heard": [] }), &[]).unwrap();
+    cluster.create(&ear, Some("crier"), json!({ "heard": 0 }), &[]).unwrap();
     cluster.event(&ear, "listen", json!(ids[0])).unwrap();
     // The clock is logged each second, which also logs a mark. The deaths fall at every phase of that.
     for period in 1..=4 {
@@ -190,9 +193,33 @@ fn a_tick_whose_only_effect_is_an_emit_does_not_run_again_under_the_next_owner()
         cluster.start(owner);
     }
     cluster.run_for(SECOND);
-    let heard = cluster.field(&ear, "heard");
-    let heard = Vec::from_iter(heard.as_array().unwrap().iter().map(|it| it.as_f64().unwrap() as u64));
-    assert!(heard.len() >= 2 && heard.is_sorted_by(|one, next| one < next), "{heard:?}");
+    // A repeat would come before the listener has found the new owner, so only its print shows it.
+    let runs = cluster.logs.iter().filter(|line| line.object == ids[0] && line.text.starts_with("hour")).count();
+    assert_eq!((runs, cluster.field(&ear, "heard")), (4, json!(4)));
+}
+
+/// The simulator compares the ledger with the log at each snapshot.
+#[test]
+fn the_log_makes_the_owners_ledger_while_marks_are_owed_and_ticks_wait_behind_long_turns() {
+    const MILL: &str = "return { grind = function(self, event) for _ = 1, event.args do end self.state.flour = {} \
+        for at = 1, 100 do self.state.flour[at] = math.random() end end }";
+    for seed in seeds(2) {
+        let mut random = fastrand::Rng::with_seed(seed);
+        let setup = Setup { snapshot_after_bytes: 1 << 10, seed, ..Setup::new(5, 1) };
+        let (mut cluster, ids) = lamps(setup, 12, [0, 300_000][seed as usize % 2], 97);
+        for id in &ids {
+            cluster.run_for(7 * MS);
+            cluster.event(id, "start", json!(97)).unwrap();
+        }
+        cluster.deploy("mill", MILL).unwrap();
+        let mill = format!("{}-mill", ids[0]);
+        cluster.create(&mill, Some("mill"), json!({}), &[]).unwrap();
+        for _ in 0..100 {
+            let turns = [(); 3].map(|()| cluster.begin_event(&mill, "grind", json!(random.u64(..1_500_000))));
+            turns.into_iter().for_each(|turn| drop(cluster.wait(turn).unwrap()));
+            cluster.run_for(random.u64(..30) * MS);
+        }
+    }
 }
 
 #[test]
