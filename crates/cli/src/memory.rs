@@ -28,6 +28,17 @@ pub fn return_freed_memory_soon() {
     mi_option_set_default(PURGE_DELAY, PURGE_DELAY_MS);
 }
 
+/// For the environment of a node or a switch, unless the operator has set that variable.
+///
+/// Before 2.40, glibc copies all but small blocks with `rep movsb`. On AMD's processors that is twenty times slower when the copy
+/// lies a few bytes past its source within a page, as a frame does behind a short header. See journal/cost-of-a-beat.md.
+pub fn setting_for_copies() -> Option<(&'static str, &'static str)> {
+    const VARIABLE: &str = "GLIBC_TUNABLES";
+    let is_amd = std::fs::read_to_string("/proc/cpuinfo").is_ok_and(|cpus| cpus.contains("AuthenticAMD"));
+    (is_amd && std::env::var_os(VARIABLE).is_none())
+        .then_some((VARIABLE, "glibc.cpu.x86_rep_movsb_threshold=0x4000000"))
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

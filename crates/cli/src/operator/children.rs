@@ -80,6 +80,7 @@ impl Children {
     fn spawn(&mut self, name: &str, words: &[String], restarts: bool) -> Result<u32> {
         let mut command = Command::new(&words[0]);
         command.args(&words[1..]).arg("--tethered").stdin(Stdio::piped()).stdout(Stdio::piped());
+        command.envs(crate::memory::setting_for_copies());
         let log = File::options().create(true).append(true).open(self.log(name));
         let mut child =
             log.and_then(|log| command.stderr(log).spawn()).with_context(|| format!("cannot start {name}"))?;
