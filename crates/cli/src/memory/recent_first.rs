@@ -14,8 +14,9 @@ use std::ptr;
 const ALIGN: usize = 16;
 const LARGEST_BYTES: usize = 64 << 10;
 const CLASSES: usize = Class::of_size(LARGEST_BYTES).number + 1;
-/// A stack holds this many blocks at most, and this many bytes.
-const DEPTH: usize = 255;
+/// A stack holds this many blocks at most, and this many bytes. Its size is no power of two, or the tops of all the stacks would
+/// compete for the same few sets of the cache.
+const DEPTH: usize = 1_031;
 const STACK_BYTES: usize = 128 << 10;
 
 pub struct RecentFirst;
@@ -46,6 +47,7 @@ impl Class {
     }
 }
 
+#[repr(C)]
 struct Stack {
     len: Cell<usize>,
     blocks: [Cell<*mut u8>; DEPTH],
@@ -59,7 +61,7 @@ thread_local! {
 /// For a thread that never ends. It then keeps up to 4 MiB of freed blocks.
 pub fn keep_freed_blocks() {
     let empty = |_| Stack { len: Cell::new(0), blocks: [const { Cell::new(ptr::null_mut()) }; DEPTH] };
-    STACKS.set(Some(Box::leak(Box::new(std::array::from_fn(empty)))));
+    STACKS.set((&*Vec::from_iter((0..CLASSES).map(empty)).leak()).try_into().ok());
 }
 
 impl Stack {

@@ -39,7 +39,7 @@ impl Reservations {
         findings.compare("reservations are those of the live trades and sales", kept, derived, subject);
         let mut by_object = BTreeMap::<&Name, Vec<&OwnSide>>::new();
         sides.iter().for_each(|(.., own)| by_object.entry(&own.id).or_default().push(own));
-        for (id, reserved) in &self.by_object {
+        for (id, reserved) in self.by_object.iter() {
             let (sides, (debit, credit)) = (by_object.remove(id).unwrap_or_default(), reserved.sides());
             let is_right = !sides.is_empty()
                 && total([(&debit, &credit)]) == total(sides.iter().map(|own| (&own.debit, &own.credit)))

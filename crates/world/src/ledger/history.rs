@@ -8,7 +8,7 @@ use bytes::Bytes;
 use lanternfall_model::archive::Mark;
 use lanternfall_model::backup::Transfer;
 use lanternfall_model::protocol::TransferRecord;
-use lanternfall_model::{Items, Name, Packed, wire};
+use lanternfall_model::{Items, Name, Packed, prefetch_spare, wire};
 use serde::{Deserialize, Serialize};
 use std::collections::VecDeque;
 
@@ -83,6 +83,7 @@ impl History {
         mut evicted: impl FnMut(Bytes),
     ) {
         wire::put(&mut self.newest, &(id, with, gave, got, revision, unix_ms));
+        prefetch_spare(&self.newest, 128);
         if self.seal_if_full() {
             // Two at a time, so that a ring which a restore overfilled goes back to its size.
             for _ in 0..2 {
