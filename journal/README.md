@@ -105,7 +105,8 @@ One page for each design decision: the problem, the options with their numbers, 
 - [What a purchase costs its owners](cost-of-a-purchase.md): it waits as one row
 - [Sales for every usual purchase](wider-sales.md): calls after the trade, several kinds, and a prelude that remembers
 - [Fewer bytes for a purchase](shorter-records.md): short records, and a compressed history
-- [Huge pages](huge-pages.md): about 4%, once memory has settled
+- [Huge pages](huge-pages.md): 2 to 6%, once memory has settled
+- [Where the time goes](cost-of-a-beat.md) now that the instructions are few, the peaks against 0.3.0, and the guided build
 - [Budgets of instructions](budgets.md), which keep what has been gained
 - [All that grows in a node](bounds.md), and [what can end a handler](refusals.md)
 - [Flat rows](flat-rows.md), and [the allocator](allocator.md)

@@ -15,3 +15,5 @@ Each had a million objects. The host was overloaded, so only the ratios count, a
 
 **The thread stays.** Once memory has settled it saves about 4% of the CPU, for 13 to 14% more memory. In a node's first half minute it takes 2 to 3% itself, by `perf`, so a short benchmark shows no gain.
 The margin is thin, and a quiet host could reverse it.
+
+On a quiet host it [held](cost-of-a-beat.md#what-was-measured-again): 5.8% in `world`, 4.3% in `town` and 2.1% in `market`.

@@ -14,8 +14,7 @@ use std::ptr;
 const ALIGN: usize = 16;
 const LARGEST_BYTES: usize = 64 << 10;
 const CLASSES: usize = Class::of_size(LARGEST_BYTES).number + 1;
-/// A stack holds this many blocks at most, and this many bytes. Its size is no power of two, or the tops of all the stacks would
-/// compete for the same few sets of the cache.
+/// A stack holds this many blocks at most, and this many bytes. A busy node has several hundred requests in flight.
 const DEPTH: usize = 1_031;
 const STACK_BYTES: usize = 128 << 10;
 
