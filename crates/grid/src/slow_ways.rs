@@ -13,6 +13,8 @@ const LOOK_INTERVAL: Micros = 500 * MS;
 /// A way is slow if it takes twice as long as the median and this much more, at this many looks in a row.
 const MARGIN: Micros = 4 * MS;
 const SLOW_LOOKS: u32 = 3;
+/// A client that looks this late sends so little that each look has one round trip, which chance decides. It needs twice as many.
+const QUIET_DELAY: Micros = LOOK_INTERVAL / 4;
 /// One silent machine is only down: a shard that still serves has three members.
 const STRANDED_MACHINES: usize = 2;
 const STRANDED_TIME: Micros = SECOND;
@@ -56,6 +58,7 @@ impl SlowWays {
 
     /// Takes the round trip since the last look of each way that was used. Returns one that should be left.
     pub fn look(&mut self, now: Micros, mut round_trips: Vec<(Micros, StationId)>) -> Option<StationId> {
+        let needed = if now >= self.next_look + QUIET_DELAY { 2 * SLOW_LOOKS } else { SLOW_LOOKS };
         self.next_look = now + LOOK_INTERVAL;
         self.left_at.retain(|_, at| now < *at + MEMORY);
         round_trips.sort_unstable();
@@ -63,7 +66,7 @@ impl SlowWays {
         let slow = round_trips.iter().filter(|(own, _)| own.saturating_sub(MARGIN) / 2 > usual);
         let looks_at = |way| self.slow_looks.iter().find(|(it, _)| *it == way).map_or(0, |(_, looks)| *looks);
         self.slow_looks = slow.map(|(_, way)| (*way, looks_at(*way) + 1)).collect();
-        let (way, _) = *self.slow_looks.iter().rfind(|(_, looks)| *looks >= SLOW_LOOKS && now >= self.rests_until)?;
+        let (way, _) = *self.slow_looks.iter().rfind(|(_, looks)| *looks >= needed && now >= self.rests_until)?;
         Some(way)
     }
 
