@@ -14,7 +14,9 @@ use std::{os::fd::AsRawFd, sync::Arc};
 pub const SPARE_BYTES: usize = 256 << 10;
 /// A packet with one request.
 const SMALL_FRAME_BYTES: usize = 192;
+/// With this much room in its input, a stream reads straight into that.
 const OWN_ROOM_MIN: usize = 8 << 10;
+const GATHERED_BYTES: usize = 1 << 10;
 
 pub struct Stream {
     socket: Socket,
@@ -41,6 +43,16 @@ struct Output {
 /// Takes all that it is given: into the socket if nothing waits for that, and the rest into the output.
 struct Outlet<'a>(&'a Socket, &'a mut Output);
 
+/// The kernel takes longer over a list of slices than a small frame takes to copy.
+fn send_together(socket: &Socket, parts: &[IoSlice]) -> io::Result<usize> {
+    if parts.iter().map(|part| part.len()).sum::<usize>() > GATHERED_BYTES {
+        return socket.send_vectored(parts);
+    }
+    let mut bytes = SmallVec::<[u8; GATHERED_BYTES]>::new();
+    parts.iter().for_each(|part| bytes.extend_from_slice(part));
+    socket.send(&bytes)
+}
+
 impl Write for Outlet<'_> {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
         self.write_vectored(&[IoSlice::new(bytes)])
@@ -48,7 +60,7 @@ impl Write for Outlet<'_> {
 
     fn write_vectored(&mut self, parts: &[IoSlice]) -> io::Result<usize> {
         let Outlet(socket, output) = self;
-        let mut sent = match output.bytes.is_empty().then(|| socket.send_vectored(parts)) {
+        let mut sent = match output.bytes.is_empty().then(|| send_together(socket, parts)) {
             Some(Ok(sent)) => sent,
             Some(Err(error)) if error.kind() != ErrorKind::WouldBlock => return Err(error),
             _ => 0,

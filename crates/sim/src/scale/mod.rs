@@ -80,7 +80,9 @@ fn counters(cluster: &Cluster, node: NodeId) -> Counters {
 
 pub fn measure(settings: Settings) -> Figures {
     let founding = Setup::on_machines(settings.nodes, settings.machines, SHARDS_PER_NODE).in_cells(settings.cell_size);
-    let setup = Setup { seed: settings.seed, snapshot_after_bytes: 1 << 20, checks_contract: false, ..founding };
+    // Checks would be over half of a profile, which should show what grows with the cluster.
+    let unchecked = Setup { checks_contract: false, checks_invariants: false, ..founding };
+    let setup = Setup { seed: settings.seed, snapshot_after_bytes: 1 << 20, ..unchecked };
     let mut cluster = Cluster::new(setup);
     cluster.network.delay = (settings.rtt_ms * MS / 2).max(100);
     cluster.found(60 * SECOND).expect("no node fails here");
