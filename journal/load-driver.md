@@ -83,3 +83,24 @@ driver can say whether the whole world conserved its items.
 | An avatar on its region's own node is drawn again | In a small cluster, many "remote" reads would otherwise be local |
 | The ten are the avatar's group and a rival group in another region, wherever they hash to | Each move then reaches two nodes' replicas |
 | Every door opens, every lamp changes, and reads return the field that moves change | No event gets to skip the log, and no replica is idle |
+
+## A cheaper driver
+
+With hundreds of clients, each request woke six tasks and its thread twice. Now:
+
+- A client's one task reads and writes its own sockets, and a lane's sessions share one `Pipeline`.
+- A busy lane sleeps until its next sending, for 1 ms at most, and then reads all that has come. That wait counts as latency. On one host it also spares the servers the wake-up, so compare servers with one driver.
+- A shard with no requests keeps no timer, and the search for an answer's request reads only an array of numbers.
+
+These are the runs of [many clients](many-clients.md#nearer-the-floor). The changes were not timed one by one.
+
+| The driver's µs a request | Before | After |
+|---|---|---|
+| Writes, 2 clients | 16.6, 17.1, 17.3 | 12.3, 12.3, 11.4 |
+| Writes, 500 clients | 71.8, 78.2, 74.1 | 41.3, 47.6, 44.0 |
+| `city` | 61.7, 68.2, 62.0 | 62.4, 51.7, 52.6 |
+| `world`, 200,000 a second on four threads | 8.8, 9.9, 9.2 | 7.0, 8.0, 7.5 |
+| The same on two threads | 7.2, 7.6, 7.2 | 6.4, 6.6, 5.8 |
+
+Under `world`, two thirds of what is left is the workload's own Luau, and most of that is misses of the cache. A busier thread has fewer, so a fleet should give each thread about 100,000 requests a second.
+Three other settings of Luau's collector were no better. A session that kept no marks for peeks until its first (`4d889d04`) saved about 2%, and was taken out because that first peek then needed the owner.

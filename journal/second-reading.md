@@ -33,3 +33,16 @@ With it, traffic alone begins no beat, and a beat that the cores call for is as 
 
 The host's speed drifted by half, so the last column is the fairer one for CPU: the driver's work did not change. The nodes were about 60% busy.
 At 300,000 a second, neither build met the limit on waits in any run. The earlier one had errors in two runs, and the later in one.
+
+## Against the goals
+
+Three runs each on four nodes, after [the switch lost most of its copies](many-clients.md#nearer-the-floor). The nodes shared five cores of a machine that ran two other clusters. The driver's waits for its next sending and reading count, at about 1 ms together.
+
+| Load | Goal: p50, p99 | Slowest stream's median, ms | Worst p99 |
+|---|---|---|---|
+| `world` at 200,000 a second, 52% busy | | 22.0, 23.3, 22.5 | 32, 32, 32 |
+| At 300,000, 77 to 86% busy | 25 and 40, at 75% | 138, 39, 28 | 1,036, errors of 1.5%, 119 |
+| At 200,000, with `--prefer waits` | 8 and 20 | 10.7, 11.1, 10.5 | 19, 22, 19 |
+| `plain-loop`, 40 ms apart, with `--clocks-count-pauses` | 48 | 41.2, 41.2, 41.2 | 42, 42, 41 |
+
+The first two goals are missed. With `--prefer waits` the nodes used 3.8 of their five cores, so they still beat at times for lack of cores.
