@@ -28,6 +28,19 @@ The run on 1,000 machines answered a million events a second, and took ten minut
 there is too slow to simulate. The last three rows suggest that it would not stay under 50 ms. They also show that the machines
 which clients happen to pick forward four to eight times the mean, since nothing spreads clients by load.
 
+### The city
+
+These are later runs, of `--city 100`: each node has a game server, and 100 scripts, timers, watches and events a second. None had an error or a wrong answer.
+
+| Nodes; machines | Links | Packets | Bundles forwarded | A node's frames: sent; received | Its KB: sent; received |
+|---|---|---|---|---|---|
+| 16; 8 | 16, 18 | 2,530, 3,102 | 312, 502 | 1,067; 1,243 | 94; 104 |
+| 64; 32 | 36, 42 | 3,475, 3,860 | 384, 725 | 1,170; 1,810 | 94; 117 |
+| 128; 64 | 20, 27 | 3,677, 4,152 | 2,302, 3,326 | 1,168; 2,095 | 93; 125 |
+
+What a node sends does not grow. What it receives does, by about the watermarks of the further nodes that own its watched objects, as in the next table. Forwarding begins with the second row of machines.
+In a profile, a node's share of the simulator's time doubled from 16 nodes to 128, nearly evenly over its functions. That fits one process outgrowing the caches, and no walk over the fleet stood out. Instructions were not counted.
+
 ### At rest
 
 | Machines | No watches: frames that a node sends | Packets | 64 watches each: frames that a node gets | Packets | 1,000 watches each: frames | Packets |
