@@ -128,3 +128,18 @@ One cluster then ran the streams in turn for 3 s each, at 20,000 a second. Only 
 | The fixed cost of beats, at `world`'s 0.9 of a core | 22 |
 
 That is about 42 µs, so the aim needs a longer or cheaper beat even if all else were at its floor.
+
+## What timers and warming gave it
+
+[Batches of timers](marked-ticks.md) and [warming](cold-scripts.md) gained **nothing that could be measured** under load. At half size and 20,000 events a second, with folders in memory, runs in turn cost 111.5 and 108.5 µs an event before, and 105.6 and 111.2 after.
+Two runs side by side were overloaded by the host: one was even, and in the other the new build was 8% worse. Under load the beat already batched the ticks, so the gain is the idle city's.
+
+These are single runs on the same busy host, with thin loads only in the first.
+
+| Case | Result | Aim |
+|---|---|---|
+| The full shape at 40,000 a second | 15,469 answers a second, 61% refused, none wrong. `frozen` did no better while the host was that busy. | **Missed** |
+| A node is killed at 16,000 a second | The longest wait is 2.0 s, with 1% of errors. Under `world` it is 0.47 s, with none. | **Missed:** 1.5 times |
+| 400,000 idle objects against 40,000, side by side, beside 20,000 events a second. Each has a sleeping timer, one in ten a watch, and twenty share a script and a creator. | 42.7 µs an event against 41.4 | A fifth more at most |
+
+In the two seconds after a kill, in another run, a third of the survivors' CPU went to reading snapshots and logs, and 2.4% to loading scripts.

@@ -41,6 +41,7 @@ That load uses one handler of each script's eleven. One that used several of eve
 A heap profile showed a second cause. A first use whose members took over 250 ms to store the code logged it whole, and it then stayed in the ledger for half an hour. Such code now leaves as soon as the members have it. That was not measured by itself.
 
 Seeds 9400100 to 9400179 made 91 thin loads, and the test of random handlers compares an engine that thins with one that does not.
+A thin table that lacked the members which its handler's constants name was planted, and `a_thin_script_still_has_all_that_its_handler_can_reach` found it.
 
 ## Deploys
 

@@ -65,4 +65,10 @@ To come near it, a tick would have to skip the creator's queue and the `Turn`.
 At each snapshot, the simulator rebuilds the ledger from the log and compares it with the owner's. A story kills owners among waiting ticks, and requires each tick to run once and in its period.
 Two mistakes were planted, and that story found both: leaving out the late ticks, and not working out the timers at a takeover.
 
-The seeds' rackets have a timer that does nothing, so marks are owed through faults.
+The seeds' rackets have a timer that does nothing, so marks are owed through faults. Seeds 9400100 to 9400179 fired timers 1,288 times with a mark owed.
+
+| Planted mistake | Found by |
+|---|---|
+| An emit does not record its tick's mark | `a_tick_whose_only_effect_is_an_emit_does_not_run_again_under_the_next_owner`, once it counted the tick's prints. Its first form only listened, and passed. |
+| A snapshot does not record the mark | The comparison of ledgers, in `the_log_makes_the_owners_ledger_while_marks_are_owed_and_ticks_wait_behind_long_turns` |
+| An entry's end forgets the waiting ticks that rang after its mark's time | **Nothing**, in this page's stories or in 24 seeds of the last. The simulator's own seeds were not tried. |
