@@ -700,8 +700,8 @@ A second reader, who wrote none of these, accepts all four.
 
 | Test | Change | Why | Verdict |
 |---|---|---|---|
-| `a_subscription_ends_when_its_updates_go_unread_and_returns_when_reads_do` | Its limit of 10 unread updates now holds for updates that copy the state. It also runs with updates in place, with a limit of 25. | An update in place no longer costs by the object's size. | Not yet judged |
-| The simulator's gallery | Every other object has 1.2 KB more state, and idols gain and lose a private field | So that seeds edit replicas in place | Not yet judged |
+| `a_subscription_ends_when_its_updates_go_unread_and_returns_when_reads_do` | Its limit of 10 unread updates now holds for updates that copy the state. It also runs with updates in place, with a limit of 25. | An update in place no longer costs by the object's size. | Stands. The old limit is kept for updates that copy. The first case now alternates its numbers so that all do. |
+| The simulator's gallery | Every other object has 1.2 KB more state, and idols gain and lose a private field | So that seeds edit replicas in place | Stricter. The checker is unchanged. |
 
 ## Since 0.3.0: the store of code
 
@@ -778,3 +778,29 @@ Another reader, who wrote none of them, read the changes that came with sites, r
 | `data_in_one_shard_grows_to_a_third_of_all_memory_and_a_node_can_then_fail` | It gave each restarted node 15 s, and failed the next before all of the first's shards were back. It now waits for those. Its limit of 62% is unchanged. |
 
 An independent review found the first three as strict as before. The seeds with `has_heat` had lost their storms during a move, and have them again.
+
+## Reaches, things and placement, read independently
+
+A reader who wrote none of these compared each entry of "Since 0.3.0: reaches" and "When shards were placed by cost" with its diff. No fault was planted. None hides a loss or a wrong answer.
+
+| Change | Verdict |
+|---|---|
+| `a_note_says_why_a_handler_goes_one_at_a_time` | Stands. One case is gone with no successor: a change, and then a call that is tried again after a sleep. `check` still names that handler, but no test requires it. |
+| The guilds' generator | Stands. Two guilds in three still draw from all shapes, so each deep shape is a third rarer. |
+| Three cases of the model | As strict. Each mistake must still be found. |
+| `crates/rule/tests/hold.rs` | A loss of cover, which stands. The product still holds until `upgrade finish`, and wherever a reach cannot be shown. That now rests on the model of reaches, the guilds and the stories. |
+| "a leaf that a deploy makes get and set loses no update in silence" | Less strict. Before, at least one of the six open handlers had to make its update. Now all may end half done, which the changelog announces. The sums must still agree. |
+| `misuse_is_an_error_that_names_the_right_call`; the login token's test | As strict, and justified |
+| `hot_shards_on_one_node_are_spread_with_no_copy` | As strict for load, and stricter for time. It no longer requires four shards on each node, which placing by cost gives up. |
+| The planner's other tests; the slow machine's line in the log | As strict |
+| The seeds with `has_heat` | Another workload, with half the time allowed. Any new owner or home now counts as relief, so a seed no longer requires that copies move. |
+| `data_in_one_shard_grows_to_a_third_of_all_memory_and_a_node_can_then_fail` | It came with the change that it tests, so nothing older is weakened. This reading did not compare its two versions. |
+| Not listed above: `ticks_that_change_nothing_make_no_entries` | Eased within minutes of being written, from 1.25 to 2 times an idle node's bytes, since one tick in 256 is logged. It measures a cost, and no promise. |
+
+The new sentences of [the promises](../docs/promises.md) were read too.
+
+| Sentence | Verdict |
+|---|---|
+| Several handlers half done; views of different objects in either order | New exceptions, which no overlap can avoid. An object's own state still follows one order. They left out callees' times, which now have a row. |
+| An event that asks about its target keeps its client's later ones back | No wider than before, when such an event took the whole object for its knock |
+| Waits for a reach, in "What needs a failed server" | No wider. Each such handler used to hold its object. |
