@@ -82,6 +82,8 @@ On loopback a send also runs the receiver's side. These are two or three runs ea
 | Checks look at a dense array of times, and visit only the links and channels that are due | Chosen. The walks had cost 1 µs a request. |
 | Packets and batches go to their sockets from their queues, and a bundle is sealed with no copy | Chosen. A byte is copied three times on its way out, where it was seven, and twice on its way in, where it was four. |
 
+The planted mistake was to leave a channel's time for its next check unchanged when a bundle arrives. Ten or more of the grid's tests find it. A debug build also checks each skipped channel against its true times.
+
 ### Result
 
 Four nodes, the `quick` build and synced logs, on a 32-core virtual machine that ran three such clusters at once. These are three alternating runs of `946211c4` and of that commit with the chosen options.

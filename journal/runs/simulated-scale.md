@@ -37,8 +37,10 @@ These are later runs, of `--city 100`: each node has a game server, and 100 scri
 | 16; 8 | 16, 18 | 2,530, 3,102 | 312, 502 | 1,067; 1,243 | 94; 104 |
 | 64; 32 | 36, 42 | 3,475, 3,860 | 384, 725 | 1,170; 1,810 | 94; 117 |
 | 128; 64 | 20, 27 | 3,677, 4,152 | 2,302, 3,326 | 1,168; 2,095 | 93; 125 |
+| 256; 128 | 27, 38 | 4,030, 4,976 | 3,110, 4,303 | 1,159; 2,307 | 92; 131 |
 
-What a node sends does not grow. What it receives does, by about the watermarks of the further nodes that own its watched objects, as in the next table. Forwarding begins with the second row of machines.
+What the mean node sends does not grow. The busiest node's doubles, from 163 KB to 340, which was not traced.
+What a node receives grows too, probably by the watermarks of the further nodes that own its watched objects, as in the next table. Forwarding begins with the second row of machines.
 In a profile, a node's share of the simulator's time doubled from 16 nodes to 128, nearly evenly over its functions. That fits one process outgrowing the caches, and no walk over the fleet stood out. Instructions were not counted.
 
 ### At rest
