@@ -1,4 +1,4 @@
-//! Telling which requests need nothing of one machine, so that a run can show whether its failure reaches them.
+//! Telling which requests need nothing of some machines, so that a run can show whether their failure reaches them.
 
 use anyhow::{Context, Result};
 use lanternfall_model::protocol::Op;
@@ -8,14 +8,17 @@ use std::sync::Arc;
 #[derive(Clone)]
 pub struct Bystanders {
     map: Arc<ShardMap>,
-    /// The machine's nodes.
+    /// The machines' nodes.
     apart: Set<NodeId>,
 }
 
 impl Bystanders {
-    pub fn to_machine_of(node: NodeId, map: Arc<ShardMap>) -> Result<Bystanders> {
-        let address = &map.node(node).with_context(|| format!("the cluster has no node {node}"))?.address;
-        let apart = map.nodes.iter().filter(|node| node.address == *address).map(|node| node.id).collect();
+    pub fn to_machines_of(nodes: &[NodeId], map: Arc<ShardMap>) -> Result<Bystanders> {
+        let mut apart = Set::default();
+        for &node in nodes {
+            let address = &map.node(node).with_context(|| format!("the cluster has no node {node}"))?.address;
+            apart.extend(map.nodes.iter().filter(|node| node.address == *address).map(|node| node.id));
+        }
         Ok(Bystanders { map, apart })
     }
 

@@ -74,8 +74,8 @@ pub struct Settings {
     pub threads: Option<usize>,
     pub batch_ms: Option<f64>,
     pub timeout_ms: u32,
-    /// A node of the machine whose bystanders get a timeline of their own.
-    pub apart: Option<u32>,
+    /// A node of each machine whose bystanders get a timeline of their own.
+    pub apart: Option<Vec<u32>>,
     /// Runs first on each of the driver's threads, for the program's allocator.
     pub on_thread: fn(),
 }
@@ -128,7 +128,7 @@ async fn conduct(settings: &Settings) -> Result<Report> {
     let creators = Arc::new(Creators::new(settings.creators.or(outline.creators(&scripts)), &scripts));
     let client = Client::connect(cluster).await?;
     let map = client.map();
-    let bystanders = settings.apart.map(|node| Bystanders::to_machine_of(node, map.clone())).transpose()?;
+    let bystanders = settings.apart.as_ref().map(|nodes| Bystanders::to_machines_of(nodes, map.clone())).transpose()?;
 
     // Each part takes every Nth lane, so parts may have different numbers of threads.
     let places = (0..threads).map(|thread| {

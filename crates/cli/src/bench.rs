@@ -58,9 +58,9 @@ pub struct Args {
     #[arg(long, value_name = "MS", default_value_t = limits::DEFAULT_TIMEOUT_MS,
         value_parser = clap::value_parser!(u32).range(1..=i64::from(limits::TIMEOUT_MS)))]
     timeout_ms: u32,
-    /// Also time, second by second in --json, the requests that need no object of this node's machine
-    #[arg(long, value_name = "NODE")]
-    apart: Option<u32>,
+    /// Also time, second by second in --json, the requests that need no object of these nodes' machines
+    #[arg(long, value_name = "NODES", value_delimiter = ',')]
+    apart: Option<Vec<u32>>,
     // Gives output that a program can parse. Off because text is easier to read. Turn it on in scripts and tools. Not
     // measured, and no journal entry.
     /// Print one JSON line instead of a table
