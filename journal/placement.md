@@ -76,6 +76,23 @@ The model of a cluster has the real director, meters and reports. One region in 
 Those figures leave out a node of whose load one region has four fifths.
 Under a load that does not change, the first case still has 12 to 19 decisions a minute for a few minutes, as nodes at the limit cross it.
 
+### At full size
+
+These are single runs of commit b86b2171, in a quick build on a 32-core machine, with logs in memory. [Failovers under load](failover-phases.md) have their own page.
+
+| Case | Result |
+|---|---|
+| Three hot regions in one shard, at 13,275 a second | 14,381 were refused, and none after 15 s |
+| 9,017 ticks a second in one node's shards | All ran, from 15 s after they began |
+| A crowd that moves every 70 s | 0.34% were refused, in 3 of 207 seconds |
+| Forty regions of one shard grow | All 282 MB were taken, in 23 shards |
+| 200,000 objects of 4 KB in one node's shards | All were taken |
+| 200,000 objects of 2 KB that begin in one shard, and a failover | 391, 410 and 420 ms, once it had split |
+| Four nodes of 4 GiB are filled to 30.6%, and one is killed | Each had 32 shards and 2.2 GB resident. The longest wait was 774 ms, and an heir's peak 3.2 GB. The node was ready again, with all its shards, after 12.4 s. |
+
+An earlier fill got `limit` at 24.5%, while one node had a third of the others' memory in use, and it gave up after twelve refusals. Why that node had less was not found.
+Some probes of the failover that followed got no success in 15 s. They added a field to a full creator's objects, which probably explains that, but their errors were not kept.
+
 ## What a plan costs
 
 For 2,000 nodes there is at most one plan a second, and it takes 12 to 26 ms in a debug build on a busy host.
@@ -95,6 +112,15 @@ A plan is dropped if an operator has changed the map meanwhile. The planner then
 A node took back about two shards a second, which was 15 s for 32 of them, and `/readyz` gave up after 10. A second failure in that time gave an heir 66% of its memory.
 The rests between returns now shrink as a node has more shards, since each is then smaller. `/readyz` waits for as long as they keep coming.
 
+## Left as it is
+
+- Both halves of a split keep all kinds and sessions. Those count towards the node's memory, but not towards the bytes by which shards are placed, since no split would lessen them.
+- One creator's load or data can split its shards up to the bound.
+- The test of 2,000 nodes allows 19 late decisions, and had just that many when they were last counted.
+
+Two changes come from reading, and no run has shown their gain. The log weighs a shard by the larger of its snapshot and its log, since their sum could make a full heir stand 2 s late.
+A borrowed shard rests for 5 s before it is lent again for slowness, since a fleet's logs showed shards that went to and fro within 3 s.
+
 ## In the simulator
 
 Of the seeds up to 600, the 120 whose number can draw crowds kept every promise. They had 7 splits for heat, 235 for size and 70 by hand, with 213 faults aimed at them, and 47 loans and 32 moves for size.
@@ -105,6 +131,8 @@ A storm was too short for a move for heat. So seeds now shorten the director's w
 | 9200345 | [A split of the director's own shard](bugs/9202-a-split-blinds-the-director.md) made it forget every report. |
 | 9200112 | [A read missed a write](bugs/9000-a-closing-view-passes-an-older-write.md), with no part played by placement. |
 | 9200033 | [A wait that the checker could not explain](bugs/9201-an-unexplained-wait-behind-overdue-writes.md), in which the director decided nothing |
+
+Seeds 9210001 to 9210460 then kept every promise, with plans made away from the core. They had 23 splits and 4 moves for heat, 123 splits and 23 moves for size, and 114 faults in splits.
 
 | Planted mistake | Found by |
 |---|---|
