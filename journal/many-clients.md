@@ -98,5 +98,7 @@ The middle column has the new client and [driver](load-driver.md#a-cheaper-drive
 
 **500 clients cost 1.6 to 1.8 times what 2 do, so the aim is still missed.** The kernel's floor alone makes it 1.5 on this host.
 
-**The city shows no gain.** Its nodes were full in all six runs, with errors of 0.4, 6.4 and 5.1% before, and 10.6, 5.3 and 5.3% after. Four pairs of smaller cities on a disturbed host all had more errors after than before, and no cause was found. The city's clients had few reports to save.
+**The city shows no gain.** Its nodes were full in all six runs, with errors of 0.4, 6.4 and 5.1% before, and 10.6, 5.3 and 5.3% after. Four pairs of smaller cities on a disturbed host all had more errors after than before, and no cause was found.
+Four calm pairs, at 14,000 events a second with logs in memory, had the same errors and waits on both sides. They cost 117 to 127 µs an event before, and 119 to 127 after.
+The city's clients had few reports to save.
 A profile at half that rate has the switch, admission and copies at 15.7 µs an event, where they were 18.2. In `world`, copies fell from 1.14 µs to 0.85.
