@@ -43,7 +43,45 @@ any handler that waited made a quiet shard write and sync an entry. Now only a h
 
 A shard's sources of listens now share the 32 topics that it renews every two seconds, where each had 32.
 
+## Figures
+
+These compare commit 492d68c6 with the same plus these changes, in `quick` builds. `scripts/count` gave the instructions for each request.
+
+| Part of `city` | Change | Before | Now |
+|---|---|---|---|
+| Searches for private fields | The fact of privacy | 3,590 | 330 |
+| Peeks at stubs | One pass, and landmarks past the 48th field | 2,600 | 1,550 |
+| Finding splices | The runs | 2,310 | 1,740 |
+| Resuming a handler | A large view's note is encoded only if it is needed | 1,040 | 640 |
+| Plain writes | One copy | 1,640 | 1,360 |
+| Taking updates | Edits in place, for more updates than before | 2,040 | 1,860 |
+| Listens | Shared renewals | 1,760 | 1,660 |
+| **All of `city`** | | **175,700, with 84 allocations** | **169,500, with 77** |
+| All of `world` | | 21,360 | 21,430 |
+| A cold read of a tiny object | | 40,150, with 13 | 39,480, with 10 |
+
+On four real nodes, half a `frozen` city missed its replicas in 15.4% of reads in place of 18.7%, and took 1.4 GB in place of 1.55. Those runs lacked the trial of new subscriptions and the loading ahead.
+**No gain in time is shown for the city.** One pair of runs differed by 18% and another by 2 to 5%, on a host whose load was 45 to 90. The profiles suggest about 2%.
+
+The rest are single runs on that host, with folders in memory.
+
+| Case | Before | Now | Goal |
+|---|---|---|---|
+| A read of a 4 KB avatar that has moved 38 times since: µs; bytes | 88 and 122; 570 and 620 | 82; 660 | **20, missed**; 1,000 |
+| Ten warm reads of 60 KB, µs more than of tiny objects | 12 | 1, within the noise | 10 |
+| One field's change on a region's stream, µs | 19 | 13, where a tiny object takes 7 | **8, missed** |
+| 200,000 idle watches on four nodes, of each core | Not run | 0.03, where none take 0.01 | 0.05 of one core in all, **missed** |
+
+## What stands in the way
+
+- **A miss is a paused handler.** It takes 39,000 instructions. A quarter of them are the fetch, and a third are the draft and its resumption. A read that follows 38 moves must be a miss or pay for 38 updates, so 20 µs needs a miss that waits as one row, as a sale does.
+- **What remains of a move is mostly misses of the cache,** one after another, as a search jumps from field to field.
+- **A handler that reads a view and then waits** still logs the whole view in its notes.
+- **`#list` fills a stub.** For a list of 100 records in `self.state` that costs about 25 µs, since the list is also encoded again at the turn's end.
+- **A state that has private fields** is still copied at each update, and stripped at the next read by another creator.
+
 ## Checks
 
 After each update the simulator requires that a replica's fact of privacy agrees with a search, and `copies` compares the replica with its owner's object.
-Sixty seeds edited 2,538 replicas in place, and took the owner's word that a state is public 40 times. The story `another_creator_sees_each_version_whole_and_no_private_field_of_any` holds a view across edits and a failover.
+Sixty seeds edited 3,165 replicas in place, and took the owner's word that a state is public 70 times. The story `another_creator_sees_each_version_whole_and_no_private_field_of_any` holds a view across edits and a failover.
+The planted mistake let a patch with a nested private field keep its state public. That story failed in its first seed.
