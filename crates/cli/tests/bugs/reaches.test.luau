@@ -558,7 +558,7 @@ for title, close in { ["one turn"] = "", ["a reach"] = 'pay("c1:cell-1"); pay("c
         sim.advance(650)
         sim.wait(start("refund"))
         sim.advance(1000)
-        assert(not sim.get("hall:it").state.refunded)
+        assert(not sim.get("hall:it").state.refunded, "it was refunded")
     end)
 end
 
@@ -572,7 +572,7 @@ test("no client sees a client's later event without its earlier one, which has h
     start("close")
     sim.advance(200)
     sim.wait(start("refund"))
-    assert(not sim.get("hall:it").state.refunded)
+    assert(not sim.get("hall:it").state.refunded, "it was refunded")
 end)
 
 test("a long wait for rivals costs a first letter none of its time", function()

@@ -17,7 +17,7 @@ function plot._tick(self: Self)
 end
 
 function plot._seen(self: Self, event: WatchEvent)
-    assert(event.view.state.visits >= 0)
+    assert(event.view.state.visits >= 0, "the view lacks its count")
 end
 
 function plot.visit(self: Self): number
