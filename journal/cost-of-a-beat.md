@@ -99,3 +99,22 @@ These are answers for each core at fixed rates, in one run each:
 | `market`, 80,000 | 21,064 | 31,930 | 1.52 | 29,247 | 51,980 | 1.78 | 1.63 |
 
 0.3.0 broke the limit on waits in all of those but `world` on eight nodes.
+
+## The guided build, and other systems
+
+`scripts/build` trained on `world`, `market`, `town`, the city and HTTP, and took 55 minutes on three busy cores. Its commit is `f5377c3e`, the newer build above.
+It took turns with the other systems on the same cores, drivers included, for 8 s each. **The host was overloaded, and all but one of Lanternfall's runs broke the limit on waits.**
+The first two rounds had three cores, and the third had eight. Figures are for each core and second.
+
+| Load | Program | Three rounds |
+|---|---|---|
+| Purchases, at 60,000, 60,000 and 150,000 a second | Guided | 57,210 / 53,087 / 56,416, the last with 2.6% errors |
+| | `quick` | 43,774 / 43,884 / 52,340 |
+| Purchases, in batches of 4,000 | TigerBeetle 0.17.9 | 38,144 / 41,041 / 37,536 |
+| Purchases, with 2,560 in flight | SpacetimeDB 2.10.1, with thin link-time optimisation | 39,752 / 26,179 / 26,739 |
+| `world`, at 80,000, 80,000 and 200,000 | Guided | 79,429 / 77,327 / 88,605, the last with 0.6% errors |
+| | `quick` | 60,889 / 63,601 / 72,711 |
+
+The guided build gains 1.22 to 1.30 times in `world`, and 1.08 to 1.31 in `market`. That includes link-time optimisation.
+It is a few percent too high: the `quick` program was `b69bad42`, which lacks the switch's changes of `2188ac17`, and it had frame pointers.
+TigerBeetle made 53,000 to 60,000 [on another day](../docs/performance.md#other-systems), so the lead over it needs a quiet host to confirm it.
