@@ -580,3 +580,22 @@ test("a long wait for rivals costs a first letter none of its time", function()
     crowd("go")
     expect(n_of("slow:cell"), 2 * N)
 end)
+
+test("a closing view of a caller does not wait for an older write that this caller keeps out", function()
+    open(
+        [[function m.first(self) self.state.n += 1; pay("other:it") end
+        function m.second() pay("c1:cell-1"); return world.read("other:it", { fresh = true }).state.n end
+        function m.outer(self)
+            local before = self.state.n
+            world.write("slow:cell", { add = { n = 1 } }, { hold = true })
+            self.state.n = before + world.call("hall:it", "second")
+        end]],
+        { n = 0 }
+    )
+    sim.spawn("other:it", { script = "hall", state = { n = 0 } })
+    local outer = sim.start("other:it", "outer")
+    sim.advance(50)
+    sim.wait(start("first"))
+    sim.wait(outer)
+    expect(n_of("other:it"), 1)
+end)

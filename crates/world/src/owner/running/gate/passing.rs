@@ -18,7 +18,7 @@ pub struct Passing {
     index: Index,
     /// No one may count as earlier than the ranks below this.
     sealed_before: Rank,
-    /// No client's request may either, since a later request of one of their clients has ended. A script's write or call still
+    /// No client's request and no send may either, since a later request of one of their clients has ended. A script's write or call still
     /// may: it is in no client's order, and a deadlock would otherwise refuse it.
     sealed_to_clients_before: Rank,
     /// The session of each handler with a reach that has one, and the same by session.
