@@ -101,20 +101,36 @@ A field is counted only if nothing looks at its sum and no wait parts the sum fr
 
 ## Measurements
 
-These are from a development build on a busy machine, with 40 ms between nodes, data folders in memory and one run each. They came before several of the cures above, and no release build has been measured.
+One object, on four nodes with 40 ms between them, eight quiet cores and data folders in memory. Each row is one run of three seconds at 3,000 a second, in a quick build of the branch `reach-depth`.
+The two writes follow no count here. No row above the last two had an error.
 
-| Handler | Offered a second | Served | Remark |
+| Handler | Served a second | Server cores | Median and p99, in ms |
 |---|---|---|---|
-| A count and two writes | 3,000 | 3,010 | No errors |
-| Two calls | 3,000 | 3,036 | 27 got `overloaded` |
-| A call, a fresh read and a record | 3,000 | 2,983 | |
-| A trade and a write | 3,000 | 2,949 | |
-| A quote and a trade | 3,000 | 2,670 | Short of CPU. Two got `overloaded`. |
-| A loop of four writes | 3,000 | 2,274 | Short of CPU, with errors |
-| Ten calls in `world.all` | 1,000 | 990 | No higher rate was tried |
+| Two writes | 2,982 | 1.13 | 324 and 436 |
+| Two calls | 2,989 | 1.04 | 367 and 492 |
+| A call, a fresh read and a record | 3,003 | 1.02 | 228 and 350 |
+| A quote and a trade | 2,988 | 1.17 | 272 and 449 |
+| A trade and a write | 2,994 | 0.76 | 279 and 379 |
+| Ten calls in `world.all` | 2,714 | 1.78 | 614 and 721 |
+| A loop of four writes | 2,986 | 1.31 | 598 and 975 |
+| A key check, alone | 3,006 | 0.49 | 86 and 92 |
+| The same, with two writes for one event in 200 | 3,006 | 0.56 | 87 and 92 |
+| Two calls deep | 457, and the rest timed out | 0.92 | |
+| Three calls deep | 1,439, and some timed out | 1.79 | |
+
+## Depth, which is not merged
+
+The branch `reach-depth` lets a call overlap whose callee calls further. Each callee's owner walks that handler, and names the fields that it reads, counts or changes. The call carries all of that as its bound.
+It passes the study's twelve shapes and sixteen guards, and 350 seeds. Two faults keep it out.
+
+| Fault | Cause | Next step |
+|---|---|---|
+| A handler that changes its callee's route, and then calls it, gets `conflict` half-way whenever its object is busy. So does one behind an older handler that will change the route. | Routes are compared only with letters that have ended, and not with reaches, sends or the handler's own letters. The model has those clauses. | Compare them, or let only readers rely on a route, since those can start again |
+| At 3,000 a second the queue collapses, with ten handlers run for each answer | Not found. Probably each holder's receipt outdates all drafts' answers, and after three surveys those hold too. | The story `calls_two_deep_to_one_bank_serve_a_crowd` on that branch shows it |
 
 ## What the checks see
 
-Seeds 1 to 300 had 3,029 reaches, 382 turns that waited in rank, 556 turns that passed a reach and 27 readers that passed. Every promise held.
+Seeds 1 to 200 have about 1,800 reaches, 1,000 intents of which 50 yield, 140 turns that wait in rank, 400 that pass a reach and 170 readers that pass.
+Readers had passed only 15 times, until half of the guilds got a reader and a holder for it. That also found [bug 9000](bugs/9000-a-closing-view-passes-an-older-write.md).
 With the comparison of a later turn against older ranks taken out, three cases of `reaches.test.luau` fail. That mistake has not been tried on the seeds.
 The seeds found neither the deadlock at the board nor the circle between crowds. Older Luau cases did.
