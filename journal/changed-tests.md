@@ -804,3 +804,8 @@ The new sentences of [the promises](../docs/promises.md) were read too.
 | Several handlers half done; views of different objects in either order | New exceptions, which no overlap can avoid. An object's own state still follows one order. They left out callees' times, which now have a row. |
 | An event that asks about its target keeps its client's later ones back | No wider than before, when such an event took the whole object for its knock |
 | Waits for a reach, in "What needs a failed server" | No wider. Each such handler used to hold its object. |
+
+## Avatars in shards that split
+
+`status_warns_before_avatars_get_limit_and_no_node_ends` expected `limit` within 1,000 avatars, from four shards that could not split. They now do, so it allows 6,000, and expects the warning about a full node.
+After 400 avatars it allows neither kind of warning. This change has not had a second reading.

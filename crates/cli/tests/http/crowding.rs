@@ -3,7 +3,7 @@
 use crate::cluster::{Cluster, has_ended, lanternfall, wait_for};
 use serde_json::json;
 
-/// It gives each shard the smallest budget, 16 MiB.
+/// It gives each shard the smallest budget, 16 MiB. Shards split, so it is the nodes that fill, at about 4,500 avatars.
 const DATA_BYTES: u64 = 440 << 20;
 
 fn status(cluster: &Cluster) -> String {
@@ -27,9 +27,9 @@ fn status_warns_before_avatars_get_limit_and_no_node_ends() {
             (![429, 503, 504].contains(&status)).then(|| answer["error"]["code"].as_str().map(String::from))
         })
     };
-    let warning = "At 100% their growth gets `limit`";
-    assert!((0..400).all(|number| sign_up(number).is_none()) && !status(&cluster).contains(warning));
-    let (refused, code) = (400..1_000).find_map(|number| Some((number, sign_up(number)?))).expect("none was refused");
+    let warning = "Near 100% growth gets `limit`";
+    assert!((0..400).all(|number| sign_up(number).is_none()) && !status(&cluster).contains("gets `limit`"));
+    let (refused, code) = (400..6_000).find_map(|number| Some((number, sign_up(number)?))).expect("none was refused");
     assert_eq!(code, "limit");
     assert!(status(&cluster).contains(warning));
 

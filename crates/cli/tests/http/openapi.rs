@@ -110,6 +110,7 @@ fn every_documented_operation_answers_as_documented() {
         ("post", "/v1/objects/{id}/keys", "/v1/objects/ann/keys", r#"{"keys": ["order-7"]}"#),
         ("get", "/v1/nodes", "", ""),
         ("get", "/v1/cluster", "", ""),
+        ("get", "/v1/cluster/shards", "", ""),
         ("post", "/v1/cluster/found", "", r#"{"world": 7}"#),
         ("get", "/v1/cluster/upgrade", "", ""),
         ("get", "/v1/cluster/upgrade/scripts", "", ""),

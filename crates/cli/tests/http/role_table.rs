@@ -100,6 +100,7 @@ oc       | GET /v1/creators/cleo/objects | | r | OBJECTS
 ogrfcdl  | GET /v1/whoami
 ogrfcdl  | GET /v1/nodes
 o        | GET /v1/cluster
+o        | GET /v1/cluster/shards
 o        | POST /v1/cluster/found | {"world": "0"}
 o        | GET /v1/cluster/upgrade
 o        | GET /v1/cluster/upgrade/scripts
