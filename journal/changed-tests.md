@@ -809,3 +809,4 @@ The new sentences of [the promises](../docs/promises.md) were read too.
 
 `status_warns_before_avatars_get_limit_and_no_node_ends` expected `limit` within 1,000 avatars, from four shards that could not split. They now do, so it allows 6,000, and expects the warning about a full node.
 After 400 avatars it allows neither kind of warning. This change has not had a second reading.
+| Another object's call sees a client's later event done, and its earlier one not yet | A new exception to a client's order, which 0.3.0 kept. It is chosen so that two objects that call each other get no `conflict`. It does excuse a difference that a script can see in silence. |

@@ -631,3 +631,4 @@ Up to 94 they are the bugs of 62b93f0, ranked within their kinds. Those from 100
 | [9202](9202-a-split-blinds-the-director.md) | A split of the director's own shard made it forget every report | Fixed |
 | [9203](9203-a-quiet-client-leaves-by-chance.md) | A quiet client left a healthy machine by chance | Fixed |
 | [9100](9100-an-upgrade-calls-back-into-a-reach.md) | A callee's new `_upgrade` cannot call back into a handler that overlaps others | Open |
+| [9101](9101-an-avatars-send-passes-its-earlier-writes.md) | An avatar's later event can send before its earlier event has written | Open |
