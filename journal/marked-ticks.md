@@ -71,4 +71,5 @@ The seeds' rackets have a timer that does nothing, so marks are owed through fau
 |---|---|
 | An emit does not record its tick's mark | `a_tick_whose_only_effect_is_an_emit_does_not_run_again_under_the_next_owner`, once it counted the tick's prints. Its first form only listened, and passed. |
 | A snapshot does not record the mark | The comparison of ledgers, in `the_log_makes_the_owners_ledger_while_marks_are_owed_and_ticks_wait_behind_long_turns` |
-| An entry's end forgets the waiting ticks that rang after its mark's time | **Nothing**, in this page's stories or in 24 seeds of the last. The simulator's own seeds were not tried. |
+| An entry's end forgets the waiting ticks that rang after its mark's time | The property test `marks_stand_for_the_ticks_that_were_taken_and_for_no_others`. This page's stories all missed it. |
+| A marked tick does not cancel its alarm | This was a real mistake, [bug 9450](bugs/9450-a-marked-tick-leaves-its-alarm.md). Two stories and an invariant now find it. |

@@ -112,6 +112,14 @@ impl<K: Ord> Wheel<K> {
         self.near.first().filter(|(due, _)| *due <= now)
     }
 
+    /// Those that are set, in no order. It sorts every slot, so it is only for checks.
+    pub fn iter(&self) -> impl Iterator<Item = (u64, &K)> {
+        let changes = self.slots.values().filter_map(|slot| slot.changes.as_ref()).flatten();
+        let mut changes = Vec::from_iter(changes.map(|((due, key), is_set)| ((*due, key), *is_set)));
+        settle(&mut changes);
+        self.near.iter().map(|(due, key)| (*due, key)).chain(changes.into_iter().map(|(alarm, _)| alarm))
+    }
+
     /// In no order, and with some that have been cancelled. So that many can be freed a slice at a time.
     pub fn into_all(self) -> impl Iterator<Item = (u64, K)> {
         let changes = self.slots.into_values().filter_map(|slot| slot.changes).flatten();
@@ -142,6 +150,7 @@ mod tests {
                 }
                 assert!(model.first().is_none_or(|(first, _)| wheel.next().is_some_and(|next| next <= *first)));
             }
+            assert_eq!(BTreeSet::from_iter(wheel.iter().map(|(due, key)| (due, *key))), model);
         }
     }
 

@@ -234,3 +234,42 @@ fn a_batch_makes_no_timer_later_than_a_fiftieth_of_its_period() {
         assert!(latest_ms.contains(&latest), "{latest} ms late, with {count} timers of {period_ms} ms");
     }
 }
+
+/// Its first tick outlasts the second, sets the timer anew, and ends about when that is due.
+const DAWDLER: &str = r#"
+local dawdler = {}
+function dawdler.start() world.every(100, "_tick") end
+function dawdler._tick(self)
+    if self.state.since then
+        table.insert(self.state.periods, (world.now() - self.state.since + 20) // 100)
+        if #self.state.periods == self.state.ticks then world.cancel("_tick") end
+    else
+        world.sleep(150)
+        self.state.since = world.now()
+        world.every(100, "_tick")
+        world.sleep(self.state.nap)
+    end
+end
+return dawdler"#;
+
+fn a_handler_ends_as_its_timers_next_tick_is_queued(ticks: u64) {
+    let mut cluster = world_of(Setup { step_gap: 5 * MS, ..Setup::new(5, 1) });
+    cluster.deploy("dawdler", DAWDLER).unwrap();
+    for nap_ms in 92..108 {
+        let id = format!("dawdler-{nap_ms}");
+        cluster.create(&id, Some("dawdler"), json!({ "nap": nap_ms, "ticks": ticks, "periods": [] }), &[]).unwrap();
+        cluster.event(&id, "start", json!(null)).unwrap();
+        cluster.run_for(SECOND);
+        assert_eq!(cluster.field(&id, "periods"), json!(Vec::from_iter(1..=ticks)), "{id}");
+    }
+}
+
+#[test]
+fn a_tick_that_is_queued_as_the_last_one_ends_runs_once() {
+    a_handler_ends_as_its_timers_next_tick_is_queued(4);
+}
+
+#[test]
+fn a_tick_that_is_queued_as_the_last_one_ends_can_cancel_its_timer() {
+    a_handler_ends_as_its_timers_next_tick_is_queued(1);
+}

@@ -10,8 +10,9 @@ impl Owner {
         self.check_letter_bytes(findings);
         self.trades.check_invariants(&self.books, &resumes, findings);
         self.check_handlers(&resumes, findings);
+        let alarms = self.check_timer_alarms(findings);
         let waiting = self.running.handlers.len() + self.trades.len() + self.schedule.queues.len();
         let holds = self.books.holds.iter().map(|(_, holds)| holds.len()).sum::<usize>();
-        4 * (waiting + holds) + self.books.outbox.len() + self.schedule.queues.all.len()
+        4 * (waiting + holds + alarms) + self.books.outbox.len() + self.schedule.queues.all.len()
     }
 }

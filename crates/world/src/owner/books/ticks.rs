@@ -88,3 +88,52 @@ impl Books {
         self.prune_rung_ticks();
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::ledger::{Kind, Ledger, Timer};
+    use lanternfall_model::limits::Capacities;
+    use lanternfall_model::{Items, Packed, Slot};
+
+    #[test]
+    fn marks_stand_for_the_ticks_that_were_taken_and_for_no_others() {
+        const TICK: Name = Name::new_static("_tick");
+        const EVERY_MS: u64 = 50;
+        let (mut random, ids) = (fastrand::Rng::with_seed(1), ["a", "b", "c", "d", "e"].map(Name::from));
+        let timer = |due_ms| Timer::new(TICK, due_ms, Some(EVERY_MS), Packed::NIL);
+        let (mut saved, kind) = (Ledger::new(0, 0, Slot::MAX), Kind { creator: "c".into(), script: None, code: None });
+        saved.apply(Effect::Kind { position: 0, kind: Box::new(kind) });
+        for id in &ids {
+            saved.apply(Effect::Create { id: id.clone(), kind: 0, state: Packed::NIL, items: Items::NONE });
+            saved.apply(Effect::Timer { id: id.clone(), timer: timer(random.u64(1..EVERY_MS)) });
+        }
+        let mut books = Books::new(saved.clone(), 0, Capacities::default(), 0, 0);
+        let due_ms = |books: &Books, id: &Name| books.timer(id, &TICK).unwrap().due_ms;
+        let mut queued = Vec::new();
+        for now_ms in 1..10_000 {
+            let header = EntryHeader { clock_ms: now_ms, unix_ms: now_ms };
+            books.now_ms = now_ms;
+            for id in &ids {
+                if due_ms(&books, id) == now_ms {
+                    books.note_rung_tick(id.clone(), TICK);
+                    queued.push(id);
+                }
+            }
+            if !queued.is_empty() && random.u8(..5) == 0 {
+                let id = queued.swap_remove(random.usize(..queued.len()));
+                if books.timer(id, &TICK).unwrap().is_covered_by(now_ms) && now_ms < due_ms(&books, id) + EVERY_MS {
+                    books.take_marked_tick(id, &TICK, now_ms);
+                } else {
+                    let timer = timer(now_ms + random.u64(1..EVERY_MS));
+                    books.record(Effect::Timer { id: id.clone(), timer }, header, Forms::Long);
+                }
+            }
+            if random.u8(..8) == 0 {
+                books.open_entry(header);
+                books.take_entries().for_each(|entry| drop(saved.apply_entry(&entry).unwrap()));
+                assert_eq!(books.difference_from(&saved), None, "at {now_ms}");
+            }
+        }
+    }
+}

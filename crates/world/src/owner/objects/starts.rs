@@ -47,6 +47,7 @@ pub fn timer_for(start: &Start) -> Name {
 
 impl Owner {
     pub(in crate::owner) fn plan_start(&mut self, id: &Name, name: Name, cx: &Context) {
+        self.disarm(id, &name);
         self.record(Effect::Timer { id: id.clone(), timer: timer(name.clone(), 0) }, cx);
         self.schedule.queues.park(id);
         let queue = self.queue_of(id).expect("the caller found it");
