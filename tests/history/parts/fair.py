@@ -9,6 +9,7 @@ import re
 
 from .cluster import now, server_events
 from .fair_scripts import SCRIPTS
+from .fair_things import Things, read_chairs
 from .history import IN_DOUBT, NOT_DONE, STOCK
 from .recorder import Recorder
 from .relay import Relay
@@ -41,7 +42,7 @@ def read_backup(path, ids):
     return objects
 
 
-class Fair(Recorder):
+class Fair(Recorder, Things):
     is_open, is_restored, client, readers = True, False, None, ()
 
     def chance(self, share):
@@ -89,6 +90,7 @@ class Fair(Recorder):
         self.clocks = {}
         await asyncio.gather(*(self.event(id, "tally") for id in world if ":listener" in id or ":gate" in id))
         self.patrons_legs = [await self.pledge(f"{it}:window", *self.patrons[:2]) for it in self.regions]
+        await self.build_shops()
         before = await self.takeovers()
         await self.visits()
         self.record["visits_met_a_failover"] = await self.takeovers() != before
@@ -103,7 +105,7 @@ class Fair(Recorder):
         self.record["ops"][op] = dict(facts, op=op, kind=kind, t0=now(), is_restored=self.is_restored)
         return self.record["ops"][op]
 
-    async def settle(self, op, role, method, path, body=None):
+    async def settle(self, op, role, method, path, body=None, may_hurry=True):
         """Sends a request under one key, over HTTP or the Rust client, until it has its outcome. Some come again later."""
 
         async def attempt(timeout_ms):
@@ -128,7 +130,7 @@ class Fair(Recorder):
             await asyncio.sleep(self.random.uniform(0, 3))
             await outcome(2000)
 
-        call = await outcome(self.random.choice([5, 30, 2000, 2000]))
+        call = await outcome(self.random.choice([5, 30, 2000, 2000]) if may_hurry else 2000)
         op.update({name: call[name] for name in ("code", "body", "t1")})
         if self.chance(0.15):
             self.spawn(repeat())
@@ -379,6 +381,7 @@ class Fair(Recorder):
             self.spawn(self.walk(self.walkers[at], [region, self.regions[at - 1]]))
             self.spawn(self.haggle(f"{region}:window", self.buyers[:2]))
             self.spawn(self.haggle(f"{region}:window", self.buyers[2:] + self.paupers[:2]))
+            self.spawn(self.furnish(self.owners[at]))
         return [self.load(self.plan.actions), self.watch_machine(), self.follow_feed()]
 
     def stormy_work(self):
@@ -401,7 +404,8 @@ class Fair(Recorder):
         await asyncio.gather(*(self.frame(region, []) for region in self.regions))
         while self.tasks:
             await asyncio.wait(self.tasks)
-        return await come_to_rest(self.cluster, self.record["world"]) | {"feed": await self.read_feed([])}
+        rest = await come_to_rest(self.cluster, self.record["world"])
+        return rest | {"feed": await self.read_feed([]), "chairs": await self.chairs_at_rest()}
 
     async def read_world(self):
         self.record["final"] = await self.finish()
@@ -421,3 +425,4 @@ class Fair(Recorder):
             self.record["restored"] = backup | await self.finish()
         for backup in self.record["backups"]:
             backup["objects"] = read_backup(backup["path"], self.record["world"])
+            backup["chairs"] = read_chairs(backup["path"])

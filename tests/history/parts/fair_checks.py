@@ -397,6 +397,45 @@ def the_feed_reaches_its_service(h):
     yield taken == h.end.feed, f"the {len(taken)} entries that the service took are not the feed's {len(h.end.feed)}"
 
 
+def copy_a_chair(record):
+    held = record["backups"][-1]["chairs"]["held"]
+    held.append(["owner", *held[0][1:]])
+
+
+@check(copy_a_chair)
+def things_have_one_holder(h):
+    """Every chair that was made is in one place, and every thing holds its chair."""
+    for w in h.at_rest + h.saved:
+        made, held = set(w.chairs["made"]), grouped(w.chairs["held"], lambda it: it[1])
+        due = {it["chair"] for it in h.races if h.ops[it["made"]]["t1"] < w.t0}
+        for chair in made | due | held.keys():
+            is_right = chair in made and [count for _, _, count in held[chair]] == [1]
+            yield is_right, f"in {w.name}, {chair} is {'made' if chair in made else 'not made'}, and in {held[chair]}"
+        holders = collections.Counter(id for id, _, _ in w.chairs["held"])
+        for id in w.chairs["things"]:
+            yield holders[id] == 1, f"in {w.name}, {id} holds {holders[id]} chairs"
+
+
+def let_a_rival_win_too(record):
+    ops = (record["ops"][op] for race in record["races"] for op in race["rounds"][0])
+    next(it for it in ops if it["kind"] == "take" and it["code"])["code"] = None
+
+
+@check(let_a_rival_win_too)
+def things_go_to_one_winner(h):
+    """The chair ends where the answers say. With no fault, someone wins each race."""
+    held = grouped(h.end.chairs["held"], lambda it: it[1])
+    for race in h.races:
+        holder = race["owner"]
+        for ops in ([h.ops[op] for op in it] for it in race["rounds"]):
+            won, is_calm = [it for it in ops if not it["code"]], ops[0]["t0"] > h.healed[0]
+            yield is_calm <= len(won) <= 1, f"{len(won)} won {race['chair']}: {[(it['op'], it['body']) for it in ops]}"
+            for it in won:
+                holder = race["owner"] if it["kind"] == "pack" else it.get("id") or it["body"]["id"]
+        found = [id for id, _, _ in held[race["chair"]]]
+        yield found == [holder], f"the answers put {race['chair']} in {holder}, but it is in {found}"
+
+
 @check(lambda r: r["final"]["left"].update(open_trades=1))
 def the_fair_comes_to_rest(h):
     """Trades of several legs over scarce items do not time out on a healed cluster, as a deadlock would."""

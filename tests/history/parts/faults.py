@@ -204,7 +204,7 @@ class Faults:
     async def inflict(self, kind):
         if kind == "outage":
             return await self.outage()
-        await self.loaded(12 if kind in ("every-disk", "join-drain", "drain-dead", "slow-machine") else 6)
+        await self.loaded(12 if kind in ("every-disk", "join-drain", "drain-dead", "slow-machine", "splits") else 6)
         machines, everything, dice = self.cluster.machines, self.cluster.processes(), self.nemesis
         machine = dice.choice(machines)
         part = lambda it: dice.choice([it.processes, [it.switch], [dice.choice(it.nodes)]])
@@ -276,6 +276,8 @@ class Faults:
                 await self.stop(it, 0)
         elif kind in ("join-drain", "drain-dead"):
             await self.join_and_drain(machines, is_dead=kind == "drain-dead")
+        elif kind == "splits":
+            await self.splits()
         elif kind == "corrupt-disk":
             await self.crash(kind, machine.processes, 0, lambda: self.damage(machine))
         elif kind == "full-disk":  # on one machine, and then on all
@@ -303,6 +305,26 @@ class Faults:
                 await overload
         await self.cluster.ready()
         await asyncio.sleep(dice.uniform(0.3, 0.8))
+
+    async def splits(self):
+        """`shard split` gives four of the load's regions their own shards. Three times the owner fails meanwhile."""
+        cluster, dice = self.cluster, self.nemesis
+        regions = dice.sample(sorted({id.split(":")[0] for id in self.homes if ":" in id}), 4)
+        before = (await cluster.must("GET", "/v1/cluster"))["shards"]
+        for region, failure in zip(regions, [None, "kill", "pause", "kill"]):
+            owner = (await cluster.owners([region]))[region]
+            victims = [it for it in cluster.nodes if it.id == owner]
+            with self.fault("split", [], region=region) as fault:
+                splitting = self.spawn(cluster.run("shard", "split", region))
+                await asyncio.sleep(dice.uniform(0, 0.3))
+                if failure == "kill":
+                    await self.crash("kill", victims, dice.uniform(0, 0.5))
+                elif failure == "pause":
+                    await self.pause(victims, dice.uniform(0.3, 1))
+                fault["is_done"] = await asyncio.wait_for(splitting, 90)
+        self.record["shards"] += [before, after := (await cluster.must("GET", "/v1/cluster"))["shards"]]
+        if after == before:
+            raise RuntimeError("no shard was split")
 
     async def join_and_drain(self, founders, is_dead):
         cluster, number, http, port = self.cluster, next(self.numbers), free_port(), free_port()
