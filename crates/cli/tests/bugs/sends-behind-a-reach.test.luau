@@ -1,7 +1,5 @@
 -- An avatar's second event asks a teller to read what its first event is paying.
 
-local known_bug = require("./known_bug")
-
 local HALL = [[
 local hall = {}
 function hall.pay(_, event)
@@ -13,6 +11,12 @@ function hall.pay(_, event)
     world.write("slow:bank", { add = { n = 1 } })
 end
 function hall.ask() world.send("desk:teller", "total") end
+function hall.ask_late()
+    world.write("town:a", { add = { n = 1 } })
+    world.send("desk:teller", "total")
+    world.write("town:a", { add = { n = 1 } })
+    world.write("town:a", { add = { n = 1 } })
+end
 return hall
 ]]
 
@@ -20,25 +24,37 @@ local TELLER = [[
 return { total = function(self) self.state.total = world.read("town:pot", { fresh = true }).state.n end }
 ]]
 
-local function pay_and_ask(hold: boolean?)
+local function pay_and_ask(hold: boolean?, ask: string, has_crash: boolean?)
     sim.deploy("hall", HALL)
     sim.deploy("teller", TELLER)
     sim.spawn("hall:it", { script = "hall" })
     sim.spawn("desk:teller", { script = "teller" })
     sim.spawn("town:pot", { state = { n = 0 } })
+    sim.spawn("town:a")
     sim.spawn("slow:bank")
     sim.slow("slow:bank", 200)
     sim.start("hall:it", "pay", { avatar = "ada", args = hold })
     sim.advance(50)
-    sim.send("hall:it", "ask", { avatar = "ada" })
+    if has_crash then
+        sim.crash("hall:it")
+    end
+    sim.send("hall:it", ask, { avatar = "ada" })
     sim.advance(3000)
     expect(sim.get("desk:teller").state.total, 1)
 end
 
 test("an avatar's send waits for its earlier event that holds", function()
-    pay_and_ask(true)
+    pay_and_ask(true, "ask")
 end)
 
-test("so it does for one that keeps a reach", known_bug(9101, "expected 1, got 0", function()
-    pay_and_ask(nil)
-end))
+test("so it does for one that keeps a reach", function()
+    pay_and_ask(nil, "ask")
+end)
+
+test("so does the send of a handler that keeps a reach itself", function()
+    pay_and_ask(nil, "ask_late")
+end)
+
+test("so it does after a failover", function()
+    pay_and_ask(nil, "ask", true)
+end)

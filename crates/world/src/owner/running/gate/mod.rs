@@ -227,7 +227,9 @@ impl Gates {
     pub fn restore(&mut self, handler: &Handler, now_ms: u64) {
         self.enter(handler, now_ms);
         if let Some(rank) = handler.reach_rank() {
-            self.open(key(&handler.start)).ranks.passing.seal_before(rank + 1);
+            let passing = &mut self.open(key(&handler.start)).ranks.passing;
+            passing.seal_before(rank + 1);
+            passing.note(rank, &scope::source_of(handler).into_iter().collect(), None);
         }
     }
 

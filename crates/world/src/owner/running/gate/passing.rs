@@ -4,7 +4,7 @@
 //! all that have ended, since their clients may have seen them. Each of those is put as early as its own uses allow, and one rank
 //! says how far back anyone may still go.
 
-use super::index::Index;
+use super::index::{Index, last_before};
 use super::ranks::Rank;
 use super::scope::Scope;
 use crate::ledger::Footprint;
@@ -69,6 +69,11 @@ impl Passing {
     pub fn unseal(&mut self) {
         self.sealed_before = 0;
         self.sealed_to_clients_before = 0;
+    }
+
+    /// The last reach before this rank whose avatar the turn sends for.
+    pub fn last_before_send(&self, scope: &Scope, end: Rank) -> Option<Rank> {
+        last_before(self.index.users_of(scope.sends_for?)?, end)
     }
 
     /// The oldest rank that a turn with these uses can come before.

@@ -217,7 +217,8 @@ impl Ranks {
     pub fn last_against_reach(&self, scope: &Scope, end: Rank) -> Option<Rank> {
         let Indexes { footprints, counts, reaches, .. } = &self.by;
         let of_reaches = reaches.last_clash_before(&scope.now, end).max(reaches.last_clash_before(&scope.posts, end));
-        let of_premises = self.by.premises.last_clash_before(&scope.to_end, end);
+        let of_premises =
+            self.by.premises.last_clash_before(&scope.to_end, end).max(self.passing.last_before_send(scope, end));
         let of_reaches = of_reaches.max(of_premises).max(self.by.premises.last_reader_before(&scope.now, end));
         if footprints.is_empty() {
             return of_reaches;
@@ -244,7 +245,8 @@ impl Ranks {
             let posted = scope.ahead.iter().filter_map(|used| self.by.ways.users_of(used.with(Mode::ChangesSome)));
             posted.filter_map(|ranks| ranks.back().copied()).max()
         });
-        let firm = self.by.premises.last_clash_before(all, Rank::MAX).max(of_letters);
+        let of_avatar = scope.and_then(|scope| self.passing.last_before_send(scope, Rank::MAX));
+        let firm = self.by.premises.last_clash_before(all, Rank::MAX).max(of_letters).max(of_avatar);
         let passes = || {
             self.by.reaches.first_clash(all).is_some_and(|first| self.passing.place_of(all, scope, is_letter) <= first)
         };

@@ -16,7 +16,7 @@ use super::callers::new_token;
 use super::intents::KNOCKS_MAX;
 use super::ranks::Rank;
 use super::ruling::{Ruling, beyond_proof, fails, timed_call, waits_for};
-use super::scope::{Scope, use_of};
+use super::scope::{Scope, sends, use_of};
 use super::surveys::Callees;
 use super::uses::{self, is_awaited};
 use super::votes::Vote;
@@ -302,11 +302,6 @@ impl Owner {
         };
         Arc::new(Claim::new(claim.token, role, reach))
     }
-}
-
-/// A send carries news of its turn as an answer does.
-fn sends(actions: &Actions) -> bool {
-    actions.calls.iter().any(|(_, call)| matches!(call, Call::Send { .. }))
 }
 
 /// What no passer may clash with, once the turn has stood.

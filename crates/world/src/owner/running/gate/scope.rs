@@ -35,6 +35,16 @@ pub fn use_of(other: &Name) -> Use {
     Use::of(Part::Other(other.as_bytes()), Mode::Changes)
 }
 
+pub fn source_of(handler: &Handler) -> Option<Use> {
+    let (Source::Avatar(id) | Source::Sender(id)) = Source::of(handler)?;
+    Some(Use::of(Part::Source(id.as_bytes()), Mode::Changes))
+}
+
+/// A send carries news of its turn as an answer does.
+pub fn sends(actions: &Actions) -> bool {
+    actions.calls.iter().any(|(_, call)| matches!(call, Call::Send { .. }))
+}
+
 #[derive(Default)]
 pub struct Scope {
     /// Its own parts, the clock, and the objects that it has viewed, traded with or spawned.
@@ -52,6 +62,8 @@ pub struct Scope {
     /// It has taken a view or the time, and has changed nothing.
     pub only_looks: bool,
     pub source: Option<Use>,
+    /// The source again, if it is an avatar and the turn sends. A send must not overtake that avatar's earlier events.
+    pub sends_for: Option<Use>,
 }
 
 impl Scope {
@@ -87,9 +99,9 @@ impl Scope {
                 call => call.targets().for_each(|id| now.add_use(use_of(id))),
             }
         }
-        let source = Source::of(handler)
-            .map(|(Source::Avatar(id) | Source::Sender(id))| Use::of(Part::Source(id.as_bytes()), Mode::Changes));
-        Box::new(Scope { now, posts, source, ..Scope::default() })
+        let source = source_of(handler);
+        let sends_for = source.filter(|_| handler.start.event.from.is_none() && !has_failed && sends(actions));
+        Box::new(Scope { now, posts, source, sends_for, ..Scope::default() })
     }
 
     /// What the turn itself uses.
