@@ -65,6 +65,11 @@ async function makeEveryCall(perform) {
   await ask("send", ["fair:shop", "echo"], { avatar: "ada", offer: { give: { coins: 1 }, lasts_ms: 600_000 } });
   assert.equal(await ask("withdraw", ["fair:shop", "ada"]), true);
   assert.deepEqual(await ask("place", ["ada", "fair"]), await ask("stay", ["ada"]));
+  const mint_unique = { name: "chair", properties: { script: "shop" } };
+  const { item } = await ask("mend", ["ada"], { mint_unique, stores: { best: { a: 2, b: 1 } } });
+  assert.equal((await ask("store_top", ["ada", "best", 1], { skip: 1 }))[0].key, "b");
+  assert.equal(await ask("store_ahead", ["ada", "best", 1]), 1);
+  assert.equal(await ask("pack", [await ask("place_thing", ["ada", item], { region: "fair" })]), item);
   await ask("announce", ["fair", ["ada"]]);
   const framed = await ask("frame", ["fair", 1, { ada: [1, 2, 3] }], {
     events: [{ object: "fair:shop", name: "echo", args: 7 }],
