@@ -55,7 +55,15 @@ def errors_admit_effects(h):
             yield is_caller or not says, f"{said(it)} can have had no effect, and got {it['body']}"
 
 
-@check(lambda r: next(it for id, it in r["final"]["half_done"].items() if it and id.endswith("shop")).pop())
+def unlist_a_handler(record):
+    """Its client must have heard of the effect. One that saw only a timeout cannot know what should be listed."""
+    errors = ((it, (it["body"] or {}).get("error", {})) for it in record["calls"] if it["kind"] == "buy")
+    call = next(it for it, error in errors if error.get("had_effect") and is_own(error))
+    entries = record["final"]["half_done"][call["id"]]
+    entries.remove(next(it for it in entries if it["args"]["op"] == call["op"]))
+
+
+@check(unlist_a_handler)
 def half_done_handlers_are_listed(h):
     """Once each, at their own objects. No handler is listed that succeeded, or whose error named no effect."""
     yield from list_rules(h.end)
