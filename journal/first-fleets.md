@@ -37,3 +37,23 @@ Since `003eb2fc`, all threads of all drivers share that work.
 
 Nine machines carried their share. That does not show the cost of a grid of twelve by twelve or more, in which a batch holds only a request or two, nor how slow the slowest of so many machines is.
 The next size is 48 servers and 16 drivers, at the same share. The whole world is tried only if that holds.
+
+Each machine had six nodes, and the world had 6.7 million objects. Each row is one run of 15 s after 20 or 30 s of warm-up. No answer was wrong. The two fleets cost 24 and 29 core-hours.
+
+| Build | Events a second for each machine | Refused or timed out | Never sent by a driver | Handovers | Bare round trip: p50, p99 |
+|---|---|---|---|---|---|
+| `f5377c3e`, guided, with shards placed by count | 100,000 | 4.5% | 0.9% | 254 | 9, 179 ms |
+| | 139,000 | 7.4% | | 223 | 8, 91 ms |
+| `b86b2171`, release, with shards placed by cost | 60,000 | None | | 76 | 4, 27 ms |
+| | 100,000 | 0.26% | | 46 | 5, 40 ms |
+| | 139,000 | 0.03% | 0.9% | 10 | 5, 38 ms |
+
+- **The hosts filled first.** A tenth of the machines had 2.4 cores or more withheld at 100,000, and which ones changed from one run to the next. The median machine's busiest node ran for under half of the time.
+- In the first fleet, slowed machines lent shards until a healthy partner was full. The machine that refused most had taken 71 shards over, and its busiest node ran or stood in line for 95% of the time.
+- The second fleet had calmer hosts as well as another build, so this does not show what placement by cost gains.
+- One driver whose host slowed it fell 2 s behind. A driver's thread is 70 to 90% busy at its default of 60,000 events a second, so the world's run gives each thread 40,000.
+
+## 4. What does the whole world do?
+
+Servers carried their share on 48 machines with 0.03% refused. The world's run takes all 256 machines that can be had: 184 servers with five nodes, and 72 drivers.
+It asks whether 20 million events a second fit, where their time goes, and what the loss of four machines' power does to them.
