@@ -102,3 +102,49 @@ Each round ran `market`, `world`, the city and `town`, in that order. The city m
 - 0.3.0 failed 15 to 52% of the city here, and 4 to 7% above, where it measured for 20 s. So the city's figures of the two sections cannot be compared.
 
 The city at lower rates, its full shape, HTTP and C# were not run again.
+
+## Again, at `02a30da1`
+
+The later `02a30da1` took turns with 0.3.0 by the method of the last section, on another such machine. No change was timed by itself. **No run had a wrong answer or lost an item.**
+The driver of `02a30da1` drove both builds, so [the driver's own change](load-driver.md#a-cheaper-driver) is on both sides, and the ratios leave it out.
+That change also spares the servers some wake-ups, so these figures cannot be compared with those of the sections above.
+
+| Load and rate | Build | Answers a second for each core | Median, ms | Worst stream's p99, ms | Each pair's ratio |
+|---|---|---|---|---|---|
+| `world`, 200,000 | 0.3.0 | 78,647 / 70,703 / 54,055 | 12.4 / 13.1 / 28.0 | 43 / **51** / - | |
+| | `02a30da1` | 82,629 / 88,845 / 74,180 | 11.3 / 10.8 / 12.0 | 37 / 33 / 43 | 1.05 / 1.26 / 1.37 |
+| `market`, 95,000 | 0.3.0 | 41,757 / 35,183 / 32,562 | 25.0 / 28.0 / 29.7 | 42 / **68** / **142** | |
+| | `02a30da1` | 69,208 / 63,784 / 53,577 | 21.2 / 21.6 / 22.5 | 31 / 31 / 33 | 1.66 / 1.81 / 1.65 |
+| `town`, 80,000 | 0.3.0 | 37,663 / 31,748 / 29,766 | 11.8 / 12.6 / 12.9 | 44 / 48 / **88** | |
+| | `02a30da1` | 43,790 / 40,374 / 43,321 | 11.0 / 11.2 / 11.0 | 41 / 42 / 42 | 1.16 / 1.27 / 1.46 |
+| The city, `frozen`, 40,000 | 0.3.0 | 8,729 / 6,616 / 5,940 | 95 / 133 / 177 | - | |
+| | `02a30da1` | 13,680 / 11,717 / 12,825 | 14.8 / 16.3 / 15.0 | **377** / - / **1,090** | 1.57 / 1.77 / 2.16 |
+
+| Load | Build | Answered a second | Errors, % | Server cores | Driver cores |
+|---|---|---|---|---|---|
+| `world` | 0.3.0 | 199,836 / 199,984 / 189,127 | 0 / 0 / **3.9** | 2.54 / 2.83 / 3.50 | 1.46 / 1.60 / 2.18 |
+| | `02a30da1` | 199,968 / 200,002 / 200,035 | 0 / 0 / 0 | 2.42 / 2.25 / 2.70 | 1.62 / 1.46 / 1.82 |
+| `market` | 0.3.0 | 94,949 / 94,892 / 94,492 | 0 / 0 / 0 | 2.27 / 2.70 / 2.90 | 0.59 / 0.68 / 0.76 |
+| | `02a30da1` | 95,008 / 95,002 / 95,000 | 0 / 0 / 0 | 1.37 / 1.49 / 1.77 | 0.58 / 0.67 / 0.75 |
+| `town` | 0.3.0 | 79,986 / 79,970 / 79,982 | 0 / 0 / 0 | 2.12 / 2.52 / 2.69 | 0.69 / 0.92 / 0.94 |
+| | `02a30da1` | 80,019 / 79,990 / 80,009 | 0 / 0 / 0 | 1.83 / 1.98 / 1.85 | 0.78 / 0.84 / 0.78 |
+| The city | 0.3.0 | 37,423 / 25,562 / 22,156 | **6.5** / **36.5** / **44.4** | 4.29 / 3.86 / 3.73 | 2.14 / 2.14 / 2.41 |
+| | `02a30da1` | 40,107 / 40,202 / 40,006 | 0.0003 / **0.24** / 0.0998 | 2.93 / 3.43 / 3.12 | 1.76 / 2.04 / 1.79 |
+
+| Errors | `overloaded` | `timeout` |
+|---|---|---|
+| `world`, 0.3.0 | 0 / 0 / 63,093 | 0 / 0 / 17 |
+| The city, 0.3.0 | 24,731 / 145,542 / 177,602 | 1,344 / 309 / 102 |
+| The city, `02a30da1` | 1 / 970 / 399 | 0 / 0 / 0 |
+
+| The city's p99, ms | `read` | `two-calls` | `call-and-read` | `two-deep` | All requests | Streams of 20 past the limit |
+|---|---|---|---|---|---|---|
+| 0.3.0 | - | - | - | - | - | 20 / 20 / 20 |
+| `02a30da1` | 26 / **135** / **111** | **156** / **659** / **446** | **115** / **528** / **381** | **377** / - / **1,090** | **101** / **317** / **216** | 7 / 20 / 20 |
+
+- By the medians, `world` gains 17%, `market` 81%, `town` 36% and the city 94% for each core. Outside the city, the newer build kept the limits in all nine runs, and 0.3.0 in four.
+- **The ranges of `world` overlap:** the newer build's worst run is 6% below 0.3.0's best. The ranges of the other loads do not.
+- **The city now has nearly all its requests answered, but no run of it kept the limits.** In the second run, over 1% of `two-deep` failed. In the second and third, even plain reads were late, and the first error was "the shard is too busy". The first run's one error was a full queue at a guild. No profile was taken.
+- **0.3.0 grew slower with each round, in every load, which flatters the later ratios.** The cores waited for the host's for 1.5 s in its third round, and for under 0.2 s in every other round. The first pair, where 0.3.0 was at its best, has the lowest ratios of `world`, `town` and the city. The newer build's third round was its worst in `market` and `world`, with a costlier driver.
+
+The city at other rates, its full shape, HTTP and C# were not run again.
