@@ -57,3 +57,52 @@ Each machine had six nodes, and the world had 6.7 million objects. Each row is o
 
 Servers carried their share on 48 machines with 0.03% refused. The world's run takes all 256 machines that can be had: 184 servers with five nodes, and 72 drivers.
 It asks whether 20 million events a second fit, where their time goes, and what the loss of four machines' power does to them.
+
+**It does not carry the world.** Commit `b86b2171`, a release build with TLS and synced logs, had 920 nodes, 3,680 shards and 20 million objects. The drivers had 504 sessions. Each row is one run. The fleet cost 278 core-hours, of which 90 went on starting it.
+
+| Offered a second | Timed for | Answered | Errors | Median; p99 of those answered | Server µs an event, and the switches' part | Bare round trip: p50, p99 |
+|---|---|---|---|---|---|---|
+| 10 million | 8 s | 8.3 million | **17%** | 180; 905 ms | 57, 16 | 11, 108 ms |
+| 20 million, with the concert | 60 s | 8.7 million | **56%** | None; 1,679 ms | 63, 16 | 8, 113 ms |
+| 10 million again | 8 s | 8.9 million | **11%** | 132; 532 ms | 53, 15 | 6, 44 ms |
+| 4 million, while four machines lose power for 10 s | 30 s | 3.99 million | **0.26%** | 72; 260 ms | 90, 28 | 5, 51 ms |
+
+No answer of the standard mix was wrong, and every item was accounted for in all four. The concert's checker counted three of its 200 lights as wrong, and the one that it named had emitted nothing in the last 2 s. By then 72% of the performer's moves were failing.
+The loss of power added no errors that stood out from the few thousand of each second. The machines' return did: 37,000 to 49,000 a second, for four seconds. The longest wait was 2.1 s. Bystanders were not timed apart.
+
+### Where the time goes
+
+This is the minute at 20 million, but for the first three rows. A machine has eight cores.
+
+| | Half of the machines | 90% of them | The last | The limit, and how it was counted |
+|---|---|---|---|---|
+| Starting the nodes | 4.0 s | 4.7 s | 5.2 s | |
+| Making 20 million objects | | | 3.7 s | The drivers report only their common end |
+| A request at 10 million | 132 ms, the median | | 532 ms, the p99 | 6 ms, one bare round trip. A purchase needs four, or 23 ms, and took 276. |
+| A minute's events, at the rate that was answered | | | 139 s | 3.7 s: 1,200 million events at [the floor's](cost-and-floor.md) 4.5 µs, on 1,472 cores. That floor has no TLS, tunnel or forwarding. |
+| Computing, in the nodes | 2.3 cores | 3.0 | 3.4 | 0.5 cores, by the same floor |
+| Sending, in the switch's one thread | 0.79 cores | 0.85 | 0.90 | One core |
+| The switch stands in line for a core | 14% | 18% | 24% | |
+| Sending and on disk, in the tunnel and the kernel's own threads | About 1.5 cores | | | What the machine used, less our processes |
+| Withheld by the host | 0.9 cores | 2.8 | 5.2 | |
+| Idle, waiting for the switches | About 2.5 cores | | | The rest of the eight |
+| The busiest node runs; stands in line | 57%; 17% | 70%; 20% | 77%; 24% | |
+| The disk is busy | 59% | 76% | 83% | |
+| Bytes sent | 102 MB/s | 126 | 150 | Not measured |
+
+- **The switch's thread filled first.** On the median machine it ran or stood in line for 93% of the time, and already for 86% at 10 million. On 48 machines that was 74%, at a higher share.
+  The logs agree: shards mostly held their clients back "because most nodes' frames come late", and switches sent again what was not acknowledged in time.
+- **The cause is that batches have fallen apart.** An event cost 0.5 bundles on 48 machines. Here it cost 2.3 to 2.7, and the switches counted 7 to 9 forwarded. Each of 504 sessions sends each of 3,680 shards about 11 requests a second, so nearly every request and answer travels alone.
+  The same shows in the nodes, which took about 40 µs an event where they took 17.
+- **Past that point it feeds itself.** Late updates make replicas too old, so their hits fell from 96% to 69%, and each miss is more traffic.
+- **The last machines were last because their hosts were slow.** The 18 that lost most had 3.8 cores withheld, and had lent away two thirds of their work. They still forward others' traffic.
+- **A regression is not ruled out.** Commit `76422ca` answered 19.6 million on 144 machines, at 18 µs an event. It had 576 nodes and 40 drivers, and hosts that withheld nothing. No earlier build ran on this fleet.
+
+Two machines were profiled, but their files were too large to fetch with the others, and were lost.
+
+### What to try next
+
+1. Run 0.3.0 and this build in turn on a fleet that shows the same cost. Bundles follow sessions and shards, so 48 machines with 500 sessions and 13 shards a node should show it, at a quarter of the price.
+2. Give the world fewer pairs: four nodes a machine, one or two shards a node, and one session for each driver. That is a better shape, and no gain of the code.
+3. Merge what has the same next machine into one bundle, so that a switch forwards one unit for each machine and beat. [Merging clients' batches at the first switch](many-clients.md) would cut the nodes' part too.
+4. Let a machine have more than one switch thread.
