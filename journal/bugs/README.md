@@ -634,3 +634,4 @@ Up to 94 they are the bugs of 62b93f0, ranked within their kinds. Those from 100
 | [9101](9101-an-avatars-send-passes-its-earlier-writes.md) | An avatar's later event can send before its earlier event has written | Open |
 | [9450](9450-a-marked-tick-leaves-its-alarm.md) | A tick under a mark left its alarm behind, which crashed the node or ran an extra tick | Fixed |
 | [9101](9101-an-avatars-send-passes-its-earlier-writes.md) | An avatar's later event can send before its earlier event has written | Fixed |
+| [9900](9900-a-call-behind-a-reader-is-passed.md) | A client's event with no avatar is passed by its later ones, while a reader keeps its call back | Open |

@@ -635,3 +635,56 @@ This has the cures for 0.4.0, the rebuilt watches and both series of speed patch
 | The simulator | 500 seeds from 8112700 held. |
 | A pause with 50,000 watches a node | No write failed, and nodes were back at 0.03 of a core 30 s later. |
 | 200,000 idle watches a node | 0.03 of a core, also after a pause |
+
+## 8d8a50da, after reaches, placement by cost and things
+
+A reviewer who wrote none of these changes added promises 102 to 125 to [the list](../../tests/history/README.md), the fault `splits`, and a race for things.
+All 14 usual parts then ran once with the new seed 130417, on the `quick` build. Four ran at a time, each on seven cores, with the nodes' folders in memory. For its first minute, a trial run shared cores with `rivals-cuts` and `grid`.
+
+They made 2,229,461 requests through 409 faults. Nothing was lost or doubled, nothing panicked, and every check objected to its doctored record.
+**The verdict is FAIL,** by `far`. Further runs of that part found **[bug 9900](../bugs/9900-a-call-behind-a-reader-is-passed.md),** a wrong order that is new.
+
+| Part | Result |
+|---|---|
+| `near`, `grid`, `cuts`, `zones`, `leases`, `down`, `scenes` | Held |
+| `rivals-near`, `-far`, `-cuts`, `-lone` | Held |
+| `fair-near`, `fair-cuts` | Held. Each of 3,054 chairs had one holder at the end, and in every backup that had it. |
+| `far` | **Of 11,069 bystanders, 11 had to try again and 11 were slow. One more retry broke `healed-cluster-serves`.** |
+
+All 12 splits by hand succeeded, of which nine had their owner killed or paused. No load was made to be uneven, and the long parts were not run.
+
+### What broke in `far`
+
+The record does not show who has the gate, so these causes are those that fit its times.
+
+| Complaints | What they were |
+|---|---|
+| 11 errors | Five pushes and their resends. Each push timed out once while a `compare` was open at its cell, as in [bug 3302](../bugs/3302-a-reader-has-a-write-time-out.md). |
+| 6 slow requests | The same five pushes, and an `inc` of 688 ms beside four `compare`s |
+| 5 slow requests | Each was a `look` of 531 to 728 ms, whose agent had a push open to the same cell. A read waits for its own object's letters to its target. |
+| `healed-cluster-serves` | A resend, which got the kept outcome of a push from 2.55 s before. That push had tried again beside two `compare`s. |
+
+So `healed-cluster-serves` shows bug 3302, and no slow healing. With no fault under way, 1 of 151 pushes tried again before the first fault, and 4 of 151 after the last. Each of them overlapped at least two `compare`s, while about half of all pushes overlap none.
+Unlike `carries-on`, that check counts a resend's kept retries. It was left as it is.
+
+### The slow sends of 492d68c6
+
+On 492d68c6, `far` had broken `isolation-of-sends-and-watches` with sends of 220 to 310 ms, 6.2 s after a killed node had started again. That record was not kept.
+The time need not point to a cause. Such a node takes its four shards back about 0.65 s apart and is ready after about 4.8 s, and bystanders are watched for 2 s more.
+
+A run of that build with the same seed, on a busy host, had two such sends of 209 and 218 ms, at 2.2 and 3.3 s. Both went to one agent. Its shard answered other requests in the usual time, but its own events waited too.
+A `look` was open there for 1.8 s, while four of the agent's pushes went to the cell that it read. That fits a reader that takes the gate after two setbacks, as in bug 3302, and needs no fault. It is not proved.
+
+To see it on 8d8a50da, `far` ran four more times, with `--rounds 4 --faults kill` and seeds 130501 to 130504. The check held in all of its 6,320 judgments. A reader now reserves only its target, which is also the likely cause of bug 9900.
+
+| In those four runs | Result |
+|---|---|
+| `early-answers-once` | **Broken once, with seed 130504: bug 9900** |
+| `bystanders-get-no-error` | 152 of 180,773. Each overlapped a `compare` at its cell. Of them 148 were pushes, three were `overloaded`, and one `compare` timed out. |
+| `healed-cluster-serves` | Four answers to three pushes, each beside a `compare` |
+| `bystanders-are-not-delayed`, `carries-on` | 140 slow requests, and four retries of pushes. They were not traced one by one. |
+
+### Before that, on b86b2171
+
+`fair-near`, `rivals-near` and `rivals-cuts` ran with seed 99001 on a debug build and a busy host, and gave no wrong answer. `rivals-near` showed [a blind doctor](../changed-tests.md#the-history-check-splits-things-and-one-doctor), which was mended.
+In `fair-near`, 20 placings on the healed cluster were refused, which broke `the-fair-comes-to-rest`. The new load had given each a deadline of 5 ms, and now gives short ones only in the storm.
