@@ -804,16 +804,20 @@ The new sentences of [the promises](../docs/promises.md) were read too.
 | Several handlers half done; views of different objects in either order | New exceptions, which no overlap can avoid. An object's own state still follows one order. They left out callees' times, which now have a row. |
 | An event that asks about its target keeps its client's later ones back | No wider than before, when such an event took the whole object for its knock |
 | Waits for a reach, in "What needs a failed server" | No wider. Each such handler used to hold its object. |
+| Another object's call sees a client's later event done, and its earlier one not yet | A new exception to a client's order, which 0.3.0 kept. It is chosen so that two objects that call each other get no `conflict`. It does excuse a difference that a script can see in silence. |
 
 ## Avatars in shards that split
 
 `status_warns_before_avatars_get_limit_and_no_node_ends` expected `limit` within 1,000 avatars, from four shards that could not split. They now do, so it allows 6,000, and expects the warning about a full node.
-After 400 avatars it allows neither kind of warning. This change has not had a second reading.
-| Another object's call sees a client's later event done, and its earlier one not yet | A new exception to a client's order, which 0.3.0 kept. It is chosen so that two objects that call each other get no `conflict`. It does excuse a difference that a script can see in silence. |
+After 400 avatars it allows neither kind of warning. A second reader found it as strict: it still requires the warning, `limit`, and that no node ends. A single shard's warning is no longer seen there.
 
 ## The history check: splits, things and one doctor
 
 `near`, `rivals-near` and `fair-near` have one more fault, `splits`, so a seed now deals their storms in another order. Both fairs also race for things, on objects of their own. No limit or checker was eased.
 
 The doctor of `half-done-handlers-are-listed` removed a shop's last listed handler. If that handler's client had seen only a timeout, no check could miss it, and the run proved nothing.
-It now removes one whose client was told of the effect. The check itself is the same. This change has not had a second reading.
+It now removes one whose client was told of the effect. The check itself is the same. A second reader agreed.
+
+## The clients' new calls
+
+Two tests require that every method of a client is tried: through nginx, and with its answers lost. They now make the five new calls. The second leaves out `store_ahead`, which only reads, and whose `key` is one of a store's.

@@ -624,14 +624,11 @@ Up to 94 they are the bugs of 62b93f0, ranked within their kinds. Those from 100
 | [8903](8903-a-new-director-undoes-moves.md) | A new director moved shards back to hot nodes | Fixed |
 | [8904](8904-nothing-is-lent-at-the-bound.md) | Nothing was lent once every node had 64 shards | Fixed |
 | [8905](8905-a-split-by-hand-before-the-finish.md) | A shard could be split by hand before an upgrade's finish | Fixed |
-| [8700](8700-a-restore-serves-an-erased-player.md) | A restored world served an erased player's data | Fixed |
 | [8701](8701-a-half-restored-world-serves-replicas.md) | A half-restored world answered reads of replicas, and streams | Fixed, but for a node that owns no shard |
-| [8402](8402-roll-calls-without-end.md) | Roll calls multiplied without end | Fixed |
 | [9201](9201-an-unexplained-wait-behind-overdue-writes.md) | An event waited behind overdue writes, and the checker could not say why | Open |
 | [9202](9202-a-split-blinds-the-director.md) | A split of the director's own shard made it forget every report | Fixed |
 | [9203](9203-a-quiet-client-leaves-by-chance.md) | A quiet client left a healthy machine by chance | Fixed |
 | [9100](9100-an-upgrade-calls-back-into-a-reach.md) | A callee's new `_upgrade` cannot call back into a handler that overlaps others | Open |
-| [9101](9101-an-avatars-send-passes-its-earlier-writes.md) | An avatar's later event can send before its earlier event has written | Open |
 | [9450](9450-a-marked-tick-leaves-its-alarm.md) | A tick under a mark left its alarm behind, which crashed the node or ran an extra tick | Fixed |
 | [9101](9101-an-avatars-send-passes-its-earlier-writes.md) | An avatar's later event can send before its earlier event has written | Fixed |
 | [9900](9900-a-call-behind-a-reader-is-passed.md) | A client's event with no avatar is passed by its later ones, while a reader keeps its call back | Open |
