@@ -21,7 +21,7 @@ function mail.collect(_self: Self, event: AvatarEvent): Letter?
     if not oldest or string.sub(oldest.key, 1, #start) ~= start then
         return nil
     end
-    local letter = table.clone(oldest.value)
+    local letter: Letter = { from = oldest.value.from, text = oldest.value.text, parcel = oldest.value.parcel }
     if letter.parcel then
         world.trade({ with = event.avatar, give = letter.parcel })
     end
