@@ -106,3 +106,8 @@ Two machines were profiled, but their files were too large to fetch with the oth
 2. Give the world fewer pairs: four nodes a machine, one or two shards a node, and one session for each driver. That is a better shape, and no gain of the code.
 3. Merge what has the same next machine into one bundle, so that a switch forwards one unit for each machine and beat. [Merging clients' batches at the first switch](many-clients.md) would cut the nodes' part too.
 4. Let a machine have more than one switch thread.
+
+## 5. What fills the switch, and is it a regression?
+
+One host has no tunnel, and cannot give a switch the links of a large grid while its nodes have real work. This takes 49 servers and 19 drivers, with the large fleet's rate for each machine and its 504 sessions.
+Each session then sends each machine and each shard as much as it did there. It profiles a switch, a node and a driver, runs 0.3.0 under the same driver, and tries longer beats, clients' shortcuts and fewer shards.
