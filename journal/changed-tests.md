@@ -646,7 +646,7 @@ The VM now finds strings by [a hash with a secret seed](first-slices.md), so str
 
 | Test | It asked for | It asks for |
 |---|---|---|
-| `half-done-handlers-are-listed` | An entry on the list for every error with `had_effect` | The same, apart from a courier that has no parcels and times out. Its one write or call is its only effect, which [the manual](../docs/script-api.md#errors) of 0.3.0 already keeps off the list. Seed 7402 drew one such timeout, under full disks. |
+| `half-done-handlers-are-listed` | An entry on the list for every error with `had_effect` | The same, apart from a courier that has no parcels and times out. Its one write or call is its only effect, which [the manual](../docs/errors.md#the-codes) of 0.3.0 already keeps off the list. Seed 7402 drew one such timeout, under full disks. |
 | Every load | That a backup ends within the crowded faults, however short those are | That the first ends within a minute after them. `down` had left its backup about five seconds. |
 | `timeouts-not-hangs` | That a request which was open when the load stopped be in time when its line of the log was read | That it be in time when the load stopped. Reading the log took up to 14 s. |
 | `bystanders-are-not-delayed` | It crashed on a kind of request that the calm seconds had not drawn | Such a request gets the slack alone |

@@ -72,7 +72,7 @@ All of these were possible in 62b93f0.
 - A script or `peek` no longer reads an object that its own call has destroyed. A handler can trade with, count and `read_all` one that it has just spawned.
 - `world.count` returns while its object keeps trading that item, also after an effect. Trades that wait for scarce items are no longer starved by newer ones.
 - A paused turn no longer records an older view of another object over a rival's newer one. A handler that reads an object other than its avatar, waits and then sets a field now keeps rivals for that field waiting, unless they have seen the same. A turn that runs again no longer sees a transfer on one side, and then misses it in a fresh read of the other.
-- A paused turn that has checked `world.now()` runs again if a rival has acted meanwhile, so a bid no longer passes the timer that closes its auction. [Limits](../docs/script-api.md#what-is-not-held) remain.
+- A paused turn that has checked `world.now()` runs again if a rival has acted meanwhile, so a bid no longer passes the timer that closes its auction. [Limits](../docs/concurrency.md#what-is-not-protected) remain.
 - Two handlers that each set a flag, end that turn and read the other object fresh no longer both miss it, and a spawned object's reads hold the turn that made it. Such a read waits for the log, which takes a round trip.
 - A pause that the clock hides no longer gives an old answer, a replica past its bound or a wrongly refused trade. [Very short ones](../docs/promises.md#beyond-the-assumptions) can still add to an age.
 - A creator's sends that wait for another creator's slow objects no longer hold up its writes and calls. Nor does a slow call from before a split.
@@ -81,8 +81,8 @@ All of these were possible in 62b93f0.
 
 ### Fixed in clusters
 
-- A node that crashes or sticks in a script starts itself again, and all nodes then refuse that version. Its waiting handlers end with `script_error`, also after an effect. See [Operations](../docs/operations.md#a-script-that-crashes-a-node).
-- Each shard has a [memory budget](../docs/limits.md#a-shards-memory). Past it, growth gets `limit`, first for the creator who holds most.
+- A node that crashes or sticks in a script starts itself again, and all nodes then refuse that version. Its waiting handlers end with `script_error`, also after an effect. See [Operations](../docs/recovery.md#a-script-that-crashes-a-node).
+- Each shard has a [memory budget](../docs/capacity.md#a-shards-memory). Past it, growth gets `limit`, first for the creator who holds most.
   [Data in transit](../docs/limits.md#data-in-transit) has bounds too.
 - A large shard is taken over once. Listings, a script's deletion and a bulk load that arrives before its script no longer hold a node's core.
 - Deletes, deploys, rollbacks and `set-script` pass a full queue. A deleted object's sleeping handlers end at once.
@@ -134,10 +134,10 @@ For operators:
 - A joiner whose log is damaged needs a seed again. Keep running machines in its `--join`.
 - A node that has just started, or is cut off, holds a request for half its `timeout_ms` and then answers 503, also for reads from its replicas. Wait for `/readyz`, or try another node.
 - `/readyz` fails for more causes, and a machine that was away for over 30 s is ready only once its copies are back. Allow for that in health checks and rolling restarts.
-- A node that a script crashes starts itself again, and that version of the script stays refused. Deploy a changed one, or [lift the refusal](../docs/operations.md#a-script-that-crashes-a-node).
+- A node that a script crashes starts itself again, and that version of the script stays refused. Deploy a changed one, or [lift the refusal](../docs/recovery.md#a-script-that-crashes-a-node).
 - A backup briefly holds up every change, and not only trades and scripts' messages. `backup` refuses a pipe as its file. If a record could not be restored, it saves `FILE.flawed` and exits with 1.
 - A `restore` that exits with 1 may have restored all but some records. Look for `set-aside-*.jsonl` before you start again.
-- Restoring an earlier release's backup that lists no token ends every token, unless you use the root token. Update the copies of yours [afterwards](../docs/operations.md#tokens-after-a-restore).
+- Restoring an earlier release's backup that lists no token ends every token, unless you use the root token. Update the copies of yours [afterwards](../docs/backups.md#tokens-after-a-restore).
 - For 16,000 HTTP callers and 16,000 clients, allow 57,000 open files.
 - Once a creator's failures in a shard take 32 MiB, its `world.send` there, and `world.after` with `args`, raise `overloaded`. Retry or clear long lists with `lanternfall failed`.
   Sends that wait for an `_init` go on that list too, past 16 MiB. [Limits](../docs/limits.md) has the operators' own bounds.
@@ -149,8 +149,8 @@ For creators:
 - After a restore of a backup that 62b93f0 wrote, only operators see the transfers from before it.
 - Run `lanternfall check`. A deploy over HTTP or the binary protocol now refuses what it refuses, and it names each call that takes its object's gate.
 - More handlers wait. One that waits with work left runs one at a time with its object's other waiting handlers, unless its code is plain: no loop, closure, `pcall`, edit of a table, second
-  key or later wait. So does one that calls inside `world.all`, makes an offer, or calls a handler that itself calls, writes or trades. Objects that call each other and both have work left wait until one call fails. `world.destroy` waits for its object's waiting handlers. "Check, trade, record" is unchanged. See [Rivals](../docs/script-api.md#who-waits).
-- "Count, call, return" first asks its callee whether it can call back. That costs a round trip, and its changes show only after it. Its client's later requests to the object wait for that, and so for a failed callee's failover. A handler that counts and then only calls others asks too, and may wait for an earlier caller of its callee, so that they form no [circle](../docs/script-api.md#circles).
+  key or later wait. So does one that calls inside `world.all`, makes an offer, or calls a handler that itself calls, writes or trades. Objects that call each other and both have work left wait until one call fails. `world.destroy` waits for its object's waiting handlers. "Check, trade, record" is unchanged. See [Rivals](../docs/concurrency.md#who-waits).
+- "Count, call, return" first asks its callee whether it can call back. That costs a round trip, and its changes show only after it. Its client's later requests to the object wait for that, and so for a failed callee's failover. A handler that counts and then only calls others asks too, and may wait for an earlier caller of its callee, so that they form no [circle](../docs/concurrency.md#deadlocks).
 - A node's first fetch from a shard takes one more round trip between nodes. So does a change that follows a read of a replica, except in the first turn of an event from another machine.
 - A trade with, a count of or a `read_all` of an object that the turn has spawned now ends the turn, so a later error does not undo the spawn.
 - A write or call may pass an earlier send to the same object, if that send is held up. Where it must follow, use `world.call` in place of the send.
@@ -169,8 +169,8 @@ For creators:
 - A module's constant in a nested table is read-only until the turn ends or trades, also after a read that had to wait. Store `table.clone` of it.
 - Split a batch that has over 2,000 functions of `world.all` running, over 2 MiB of open calls, or over 1 MiB of offers and traded items in a turn. A creator's sleeping handlers may keep 128 MiB in a shard.
   Call stacks, the ids of reads and the items of trades now count towards a handler's [memory](../docs/limits.md#memory).
-- Growth can get `limit` before a creator's quota is reached, and watches can be lost as `stale`, if the [shard's budget](../docs/limits.md#a-shards-memory) is spent. Spread large worlds over regions.
-  A handler that outgrows the budget's reserve after an effect waits for room, but a large crowd of them can get `limit` or `overloaded`, and so can [some](../docs/limits.md#a-shards-memory) of its writes, calls and trades. Give such worlds nodes with more memory.
+- Growth can get `limit` before a creator's quota is reached, and watches can be lost as `stale`, if the [shard's budget](../docs/capacity.md#a-shards-memory) is spent. Spread large worlds over regions.
+  A handler that outgrows the budget's reserve after an effect waits for room, but a large crowd of them can get `limit` or `overloaded`, and so can [some](../docs/capacity.md#a-shards-memory) of its writes, calls and trades. Give such worlds nodes with more memory.
 - `#` of a table with gaps, which has had a table or a function as a key, may give another border. Keep lists free of gaps.
 - A script no longer loads if it has two modules of one name, or leaves a function that assigns to a module variable. Deploy a changed version of a script whose metamethods change a local table's field.
 

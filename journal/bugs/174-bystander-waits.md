@@ -5,7 +5,7 @@
 **How it showed.** In seed 9226427 a visit took 3.2 s while a node was paused, and `isolation` found no claim that led from it to that node.
 
 **Cause.** The paused node had no part in it. The visit traded, read its buyer and then called a book. It stood in line behind nine others, each of which took 300 to 900 ms
-with 18 ms between nodes. They shared no field, but all needed their shop's [gate](../../docs/script-api.md#who-waits). A callee is only asked whether it can call back when the call is the wait at hand,
+with 18 ms between nodes. They shared no field, but all needed their shop's [gate](../../docs/concurrency.md#who-waits). A callee is only asked whether it can call back when the call is the wait at hand,
 so a call that lies further ahead counts as one that can. The checker did not know that.
 
 **The checker's fix.** `share_gate`, in `crates/serial/src/check/waits.rs`, lets a handler with such a call wait for others that wait. The seed fails without it and passes with it.

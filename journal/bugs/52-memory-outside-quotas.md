@@ -14,7 +14,7 @@ shard's creators.
 ## Fix
 
 A shard has a budget (`owner/budget.rs`), which a server works out from its own memory (`server`: `memory.rs`). It bounds the
-shard and not the node, so that what an owner may hold, its heir can load. [Limits](../../docs/limits.md#a-shards-memory) has the rules.
+shard and not the node, so that what an owner may hold, its heir can load. [Limits](../../docs/capacity.md#a-shards-memory) has the rules.
 
 Each waiting handler holds a charge on its shard, which is given back when it is dropped (`pool.rs`, `owner/suspensions.rs`). A new
 owner charges the handlers that it adopts. A creator's sleepers may also keep only 128 MiB of arguments, notes, locks and code.

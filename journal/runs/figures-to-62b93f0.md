@@ -393,4 +393,4 @@ No answer was wrong, no owner was deposed, and refusals ended within 1 s of a su
 - Overload through HTTP has not been timed.
 
 `crates/sim/tests/stories/overload.rs` holds the rules in the simulator: what is refused, that slow machines lose no owner, and that
-greedy creators get no modest one refused. [Limits](../../docs/limits.md#queues-and-records) lists them.
+greedy creators get no modest one refused. [Limits](../../docs/limits.md#queues) lists them.

@@ -80,7 +80,7 @@ Each replays on its build, and is described as it was there. [The checkers' own 
 In 11510675 the reader's machine stood still from 2,415 to 2,515 ms. Its read was asked at 1,981 ms and got at 2,618 ms with an age of 106 ms, and no later version was answered before 2,438 ms.
 That is within [the limits for hidden pauses](../../docs/promises.md#beyond-the-assumptions). The reader was a ghost, an object that the plan deletes and makes again, and the checker listed none of those.
 
-In 11404052 two shops call each other. The callers have work left and the callees have had effects, so each circle ends when a call times out after 2 s, as [Rivals](../../docs/script-api.md#who-waits) says.
+In 11404052 two shops call each other. The callers have work left and the callees have had effects, so each circle ends when a call times out after 2 s, as [Rivals](../../docs/concurrency.md#who-waits) says.
 The line's last three turns had each taken 2 s, and 11 stood in it. It refused event 416, which had 24 s left, by its rule of twice the expected wait.
 The checker took a turn to be 0.25 s. `Trail::activity` ended a call's wait at the handler's next call, which here came from the other branch after 68 ms, so the shop seemed idle for the rest.
 
@@ -95,7 +95,7 @@ There were three in 25,000 seeds, from 11300000.
 | 11319718 | The plan waits for itself, and the checker does not allow for that. | The checker is mended |
 
 In 11319718, handler 762 takes the lock `till` and calls its own object. The callee reads `total` and asks for `till`, so both tries of the call time out, after 2 s each.
-The caller holds its claim meanwhile. Event 654 writes `total`, and the `diary` that 762 has written, so it waits for that claim, as [Rivals](../../docs/script-api.md#who-waits) says, and ends in the same step as 762.
+The caller holds its claim meanwhile. Event 654 writes `total`, and the `diary` that 762 has written, so it waits for that claim, as [Rivals](../../docs/concurrency.md#who-waits) says, and ends in the same step as 762.
 The paused node had been back for 2 s, and owns none of these objects. The same three handlers, with no fault, wait 3,854 ms on 62b93f0 and 3,855 ms on 4ecad20.
 It is not bug 174, since the two share a field. `Events::time_allowed` gave each call two unhindered steps, even one that can only time out.
 
