@@ -2,6 +2,87 @@
 
 The [changelog](../CHANGELOG.md) has the steps and the main changes. This page has every fix and each small change of behaviour.
 
+## 0.3.0
+
+### Fixed
+
+- A refused `drain` of several nodes changes nothing, with or without `--lost`. `--lost` can no longer take a shard's third copy, is answered once it is saved, and now needs over half of the nodes. It ends with `timeout` if another absent node holds the drain up, and `status` advises it only where it will be taken.
+- After the finish, a failed server no longer delays a client's events behind a call to a leaf there, nor an object's events behind a [loop of retries](../docs/concurrency.md#who-waits).
+- Two old disks, or one and a process that woke after its twin, could revive a revoked token. Now a bare majority of restarted nodes, such as three of four after a power cut, takes no token. **To do:** add `--credentials FOLDER` to `status` and `drain --lost` in your runbook.
+- A process that wakes after its node ran elsewhere no longer gives a first use old code. An owner that is set back with its memory no longer spoils its copy.
+- Under steady writes, a drain or a new disk no longer waits for ever for a node that is far away or has a slow disk. Nor does a drain wait for its own node to refill.
+- A shard no longer waits for ever if all its members restart while one's damaged copy is being replaced.
+- A node is not ready while its read of a snapshot hangs, or it cannot save its revocations. A view's age now includes a short hidden pause that its client's clock shows.
+- A node that has heard no other for a second [can count as restarted](../README.md#known-issues), so a shard that lacks other members too may wait for them.
+- Two restores could write into one cluster, and one that could not save your new token exited with 0. Revoking another cluster's root token ended this one's.
+- Events that waited for a shard that stayed down could get their object's other events refused as `overloaded`, or delay them by 200 ms.
+- A timer could fire early on a busy core or just after a frozen machine woke, and a repeating one could lose its beat at a takeover after a freeze.
+- A restore keeps tied timers and replies in order, and gives their old keys to the kept emits of the handlers, timers, sends and calls that it has restored, if those take the same steps again.
+- A rollback of several scripts checks them all first, `top` no longer blames an idle object, and the console says when an object's view may be old.
+- `up --port 0` failed on a folder whose ports another cluster had taken. It now picks others.
+- A drain could strand a shard. It now ends only while every shard has an owner.
+- `status` names shards that stop in mid-move, and nodes that are draining. A node whose snapshots hang gives up its shards. A lone founder rejoins on an empty folder, and a joiner refuses its neighbour's.
+- Timers make up a stop although one wall clock is some seconds fast, or the owner ran alone before it.
+- A stream keeps an object's addressed and public emits in order, shows no change without the purchase before it, and tells a remade object from the old one across reconnections. A slow reader no longer restarts it.
+- A late frame is refused after a quiet second too, and sensors see a game server that counts anew. Python and TypeScript list, retry and clear any number of failures.
+- The events in a frame keep their order, and wait for each other, as with the Rust client. Commands try until their `--timeout-ms` and no longer, and so do Python's and TypeScript's watches.
+- A request that a load balancer repeats has one outcome, and a change that applied is not called refused, nor denied [if the client has resent it itself](../README.md#known-issues). A half-done load says `timeout`, and a late copy of a refused one makes nothing.
+- A new watch drops no emit silently, and one that resumes repeats none. A frame's events keep their order through failovers and resends.
+- Clients' calls keep to their timeout and use all of it. TypeScript refuses unknown options, and values that JSON would lose: give a class with getters or inherited fields a `toJSON`. `deploy` no longer skips a refused script that another requires.
+- Writes during a start, emits whose names begin with `_`, listed timers, and timers at a `set-script` just after a deploy could be lost.
+- Retried sends and timers could land after later ones, and `failed --retry` could repeat a watch's run.
+- A trade with an object that its turn has spawned no longer ends that turn, so a failure undoes both.
+- A script's first use no longer fails while two members of its home are down. A failed send with a reply is listed if its sender goes before it has heard of that.
+- A spawn that had no script starts as soon as one is deployed.
+- Removing an object gives its failed sends back to their senders. `set-script` also ends timers that have fired and still wait.
+- An upgrade keeps the order of the sends and timers that it starts again. A start that has lost a race for an `if_version` goes on with a new view.
+- A shard that stays down no longer delays a client's other events, or those that an upgrade has held. A call that would keep them back raises `timeout` early.
+- A change of owner, a rival's slow call or a suspension could time out a paid handler, and three kinds of start never ended.
+- Readers, buyers, upgrades and emits that need a failed shard no longer hold up healthy work.
+- Acknowledged changes could be lost when the network was cut during a move, when replaced members met an old disk, when a stalled node woke after it had been started again elsewhere, or when a shard repeated a split after `drain --lost`.
+  After a power cut, a shard now also waits for the nodes that it may have moved to.
+- A name for a table shows its handler's changes as in plain Luau, also after a wait or after `self.state` is replaced. A cleared list loses its nulls.
+- Code that a deploy has replaced no longer serves while an upgrade waits. An upgrade does not begin an unchanged sleep again, and a higher `state_version` can mend one that has failed.
+- `set-script` runs `_init` if the last one has never succeeded, and also where an offer stands.
+- A rival's change no longer makes a handler skip its sleep or wait without end, and fewer updates can be lost across one.
+- Calls no longer get `conflict` from a callee that writes through a table or an iterator, and a handler that has read a store's `count` and `top` survives a failover.
+- A handler that [crashes a node](../docs/recovery.md#a-script-that-crashes-a-node) no longer ends the other handlers of its script, and is recorded even if it has used up the memory.
+- The check of sleeps cannot exhaust a node. Deploys work under a small `ulimit -d`. `lanternfall test --seed` also seeds the test's own `math.random`.
+- Full sensors or an overfull inventory no longer stop backups, and a backup's read-back checks its suspended handlers.
+- A restored world gives out no version, stay or number of a failure again, and a kept emit that the backup holds has the same `key` in both worlds. `feed --cursor` never goes back.
+- A suspended handler keeps its stay, deadline, tries and script through failovers, splits and restores. An event that waits for an upgrade keeps its `event.client`.
+- A handler that 7cc21189 left suspended no longer fails for a rival's change to another entry during its call, or for a reworded error.
+- `restore --keep-tokens` takes tokens of any size, and no longer locks out an operator whose token a revoked one had made. `restore` refuses a backup that is newer than its cluster. A backup's lists of tokens and suspensions are those of its moment. `list` refuses an id that is no region.
+- `up`, `cluster-file`, `token recover --key` and `--client-file` no longer overwrite the live operator token, and `demo` leaves a real world alone.
+- A command finishes when it cannot write its messages. `load` refuses a repeated field, and `logs --follow` outlasts a clock that is put back.
+- The console takes tokens with regions, shows a frozen map's true age, and keeps edits when the browser's storage is full.
+- A call that a backup has caught on its way no longer raises `conflict` where it would have been made again, nor ends a watch's retries.
+- A restore no longer delivers a send that had been refused, and a failover just after a split no longer spoils a backup.
+- Replies, ended listens and taken goods can no longer outgrow their limits. One creator's waiting calls, gifts, arguments, watches or connections no longer use up another's share.
+- A shard's memory budget follows joins and drains. A node whose switch restarts no longer misses a revocation.
+- An offer binds no later avatar of the same name. A handler that has had an effect waits for a full queue, and its refused calls are made again in order. A burn finds what an answered trade has brought.
+- A full inventory can sell, rivals' gifts are not denied, and a resend gives a transfer more time.
+
+## 0.2.0
+
+### Changed
+
+- Creators' idempotency keys share a budget of their own in each shard, of which one holder may take three quarters.
+- A script's first use seldom waits for a failed home, since that shard's followers keep its code.
+- A stopping node gives its shards to the members that own fewest. A throttled shard returns to its usual rate as soon as it has caught up.
+- Views, the clock, timers and sends are part of the handlers' order. `world.sleep`, `lock`, `write` and `call` take `hold`, and `check` has no warnings any more.
+- Every error of a handler that has had an effect says `had_effect`, and the handler goes on its object's list of failures. A refused write or call is no such effect, so it no longer turns `overloaded` into `partial`.
+- Under overload a script's write or call waits for room, and its creator's new handlers are refused in its place.
+- While the cluster runs late, creators with much traffic are [slowed](../docs/limits.md#queues), so that others are not.
+- Some errors have a [`cause`](../docs/http-api.md#errors).
+- A busy machine's [beat](../docs/architecture.md#the-beat) waits briefly for a late node, shortens towards 1 ms when waits near their limit, and lengthens up to 32 ms when its cores are full.
+- A handler that only reads cold objects answers in two round trips, where it took three.
+- A deleted script's repeating timers and watches wait for a script.
+- `backup` waits for a cluster that is restarting, and goes on through restarts, failovers and splits. It and `restore` use all cores.
+- `drain` takes several nodes, and with `--lost` replaces two lost members of one shard. After a power cut, tokens work without the directory.
+- A Python client may be used across a `fork`, and a Rust client answers `invalid` there. Both could give one process another's answers.
+- `bit32.extract` and `bit32.replace` raise for fields near 2^31, where their results were undefined.
+
 ## 7cc21189
 
 The wire and disk formats have changed. See [Upgrading from 62b93f0](#upgrading-from-62b93f0). What is still broken is in the
