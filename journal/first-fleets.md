@@ -111,3 +111,8 @@ Two machines were profiled, but their files were too large to fetch with the oth
 
 One host has no tunnel, and cannot give a switch the links of a large grid while its nodes have real work. This takes 49 servers and 19 drivers, with the large fleet's rate for each machine and its 504 sessions.
 Each session then sends each machine and each shard as much as it did there. It profiles a switch, a node and a driver, runs 0.3.0 under the same driver, and tries longer beats, clients' shortcuts and fewer shards.
+
+## 6. Does the world's share fit when a driver counts as one client?
+
+The last fleet showed that the cost follows the pairs of a session and a shard. `bench --one-client` divides those by a driver's threads. Traffic between machines also grows with the grid, which 49 machines hardly show.
+So this takes 100 servers and 33 drivers, at the share that 192 would have. It also tries direct links for busy clients, and senders that follow a machine's real pace.
