@@ -1,7 +1,7 @@
 # The city
 
 The standard mix has tiny objects, a few scripts, one creator, two clients and no watches, and the runtime had been tuned on it. `workloads/city` has the shape that creators would give a world.
-[The manual](../docs/testing.md#the-city) says what is in it.
+[The manual](../docs/benchmarks.md#the-city) says what is in it.
 
 ## The numbers
 

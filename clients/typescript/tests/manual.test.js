@@ -22,6 +22,7 @@ test("the client's page buys an apple", () => {
 
 test("the HTTP page's commands buy an apple", () => {
   const [, commands] = /```sh\n(.*?)```/s.exec(readFileSync(join(REPOSITORY, "docs/http-api.md"), "utf8"));
-  const printed = execFileSync("sh", ["-ec", commands], { cwd: folder, encoding: "utf8", stdio: "pipe", timeout: 60_000 });
+  const options = { cwd: folder, encoding: "utf8", stdio: "pipe", timeout: 60_000 };
+  const printed = execFileSync("sh", ["-ec", commands], options);
   assert.match(printed, /"result":"enjoy".*"items":\{"apple":1,"coins":40\}/s);
 });

@@ -43,12 +43,12 @@ fn all_cross(line: (usize, u64), (from, to): (End, End), class: Class, frames: u
 fn an_answer_is_given_up_only_if_a_clients_line_is_too_slow_for_it() {
     let crosses = |bytes| all_cross((4, 1), (Node(1), Client(4)), Class::Requests, 1, bytes);
     assert!(crosses(100_000));
-    assert!(!crosses(900_000), "the floor in docs/limits.md has moved");
+    assert!(!crosses(900_000), "the floor in docs/capacity.md has moved");
 }
 
 #[test]
 fn a_rebuilds_chunks_are_given_up_only_if_a_machines_line_is_too_slow_for_them() {
     let cross = |chunks| all_cross((1, 3), (Node(1), Node(3)), Class::Bulk, chunks, 64 << 10);
     assert!(cross(1));
-    assert!(!cross(16), "the floor in docs/limits.md has moved");
+    assert!(!cross(16), "the floor in docs/capacity.md has moved");
 }

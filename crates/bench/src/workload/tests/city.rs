@@ -1,4 +1,4 @@
-//! `workloads/city` has the shape that docs/testing.md gives it.
+//! `workloads/city` has the shape that docs/benchmarks.md gives it.
 
 use super::*;
 use crate::creators;
