@@ -15,7 +15,7 @@ Later documents may promise more, and never less.
 
 The other sources are pages of `docs/`. The last column names the checks of the *history check*, a black-box recorder that is kept outside
 this repository. A *scene* is one of its checks that plays a single race. "Not recorded" means that it has none, and names what else
-covers the promise: the [fault harness](../docs/promises.md#the-fault-harness), the simulator (sim) or the tests.
+covers the promise: the [fault harness](../docs/testing.md#real-processes), the simulator (sim) or the tests.
 
 ## The five promises
 

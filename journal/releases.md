@@ -155,7 +155,7 @@ All of these were possible in 62b93f0.
 - A paused turn no longer records an older view of another object over a rival's newer one. A handler that reads an object other than its avatar, waits and then sets a field now keeps rivals for that field waiting, unless they have seen the same. A turn that runs again no longer sees a transfer on one side, and then misses it in a fresh read of the other.
 - A paused turn that has checked `world.now()` runs again if a rival has acted meanwhile, so a bid no longer passes the timer that closes its auction. [Limits](../docs/concurrency.md#what-is-not-protected) remain.
 - Two handlers that each set a flag, end that turn and read the other object fresh no longer both miss it, and a spawned object's reads hold the turn that made it. Such a read waits for the log, which takes a round trip.
-- A pause that the clock hides no longer gives an old answer, a replica past its bound or a wrongly refused trade. [Very short ones](../docs/promises.md#beyond-the-assumptions) can still add to an age.
+- A pause that the clock hides no longer gives an old answer, a replica past its bound or a wrongly refused trade. [Very short ones](../docs/promises.md#two-bad-disks) can still add to an age.
 - A creator's sends that wait for another creator's slow objects no longer hold up its writes and calls. Nor does a slow call from before a split.
 - `world.read_all` no longer raises `stale` while a fetch is still on its way.
 - The compiler no longer folds a field that a metamethod has changed. Deploy such a script again to mend it; it gets a new hash then, or in a restore. A table whose key is `$serde_json::private::RawValue` stays a table.
@@ -164,7 +164,7 @@ All of these were possible in 62b93f0.
 
 - A node that crashes or sticks in a script starts itself again, and all nodes then refuse that version. Its waiting handlers end with `script_error`, also after an effect. See [Operations](../docs/recovery.md#a-script-that-crashes-a-node).
 - Each shard has a [memory budget](../docs/capacity.md#a-shards-memory). Past it, growth gets `limit`, first for the creator who holds most.
-  [Data in transit](../docs/limits.md#data-in-transit) has bounds too.
+  [Data in transit](../docs/capacity.md#when-a-shard-is-full) has bounds too.
 - A large shard is taken over once. Listings, a script's deletion and a bulk load that arrives before its script no longer hold a node's core.
 - Deletes, deploys, rollbacks and `set-script` pass a full queue. A deleted object's sleeping handlers end at once.
 - A flood of trades with one object gets `overloaded` at once, and no longer times out or holds up other buyers.
@@ -249,7 +249,7 @@ For creators:
 - Each watch runs once more at this upgrade, and once after each restore.
 - A module's constant in a nested table is read-only until the turn ends or trades, also after a read that had to wait. Store `table.clone` of it.
 - Split a batch that has over 2,000 functions of `world.all` running, over 2 MiB of open calls, or over 1 MiB of offers and traded items in a turn. A creator's sleeping handlers may keep 128 MiB in a shard.
-  Call stacks, the ids of reads and the items of trades now count towards a handler's [memory](../docs/limits.md#memory).
+  Call stacks, the ids of reads and the items of trades now count towards a handler's [memory](../docs/capacity.md#a-shards-memory).
 - Growth can get `limit` before a creator's quota is reached, and watches can be lost as `stale`, if the [shard's budget](../docs/capacity.md#a-shards-memory) is spent. Spread large worlds over regions.
   A handler that outgrows the budget's reserve after an effect waits for room, but a large crowd of them can get `limit` or `overloaded`, and so can [some](../docs/capacity.md#a-shards-memory) of its writes, calls and trades. Give such worlds nodes with more memory.
 - `#` of a table with gaps, which has had a table or a function as a key, may give another border. Keep lists free of gaps.

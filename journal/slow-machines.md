@@ -40,7 +40,7 @@ shards had moved in 70 s of an even overload.
 
 ## Two more runs
 
-[Performance](../docs/performance.md#a-slow-machine) has both. In the first, two cores almost carried the load. Work waited 12.4 ms against a usual 6.3, which is just at the
+[Performance](../docs/performance.md) has both. In the first, two cores almost carried the load. Work waited 12.4 ms against a usual 6.3, which is just at the
 threshold, so nothing was lent for 11 s, and the queues began to refuse after 9. Since then a [backlog may pass](overload.md#waiting-before-refusing), which also
 lets the delay show, and a full machine's beat grows longer. Neither was tried on that case, as no more machines could be had. The rules for lending are unchanged.
 

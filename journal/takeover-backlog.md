@@ -2,7 +2,7 @@
 
 **Problem.** On 64 machines at 70% of their peak, 17 of 28 faults broke the goal that no request fails or waits over 700 ms
 ([returning-machine.md](returning-machine.md#three-runs-of-each-fault)). The election itself takes about 340 ms. The logs, and a
-trial build that timed each load, showed where the rest went. [Performance](../docs/performance.md#a-machine-fails-and-returns) has the result.
+trial build that timed each load, showed where the rest went. [Performance](../docs/performance.md) has the result.
 
 | Cause | Evidence | Change |
 |---|---|---|

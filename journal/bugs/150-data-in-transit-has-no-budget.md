@@ -27,7 +27,7 @@ Once those were bounded, timers that send without end still killed nodes. That h
 
 ## Fix
 
-[Limits](../../docs/limits.md#data-in-transit) has the figures.
+[Limits](../../docs/capacity.md#when-a-shard-is-full) has the figures.
 
 | Part | In |
 |---|---|

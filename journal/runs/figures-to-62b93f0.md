@@ -197,7 +197,7 @@ memory later, held 173 to 185 MB at the end of one, and peaked at **201**. [The 
 ## On a busy machine
 
 The figures from here on are from five nodes on a 32-core Xeon virtual machine whose other cores, memory and disk were in heavy
-use. Tails are worse than they would be on a quiet one. Failover and overload are in [Promises](../../docs/promises.md#measured).
+use. Tails are worse than they would be on a quiet one. Failover and overload are in [Promises](../../docs/performance.md).
 
 ### At 40 ms between nodes
 
@@ -338,7 +338,7 @@ One machine loses two thirds of its cores. The goal is that errors end within 10
 
 ### Bad networks
 
-One run each at 4e1d4ac. [Promises](../../docs/promises.md#overload) has the figures for overload.
+One run each at 4e1d4ac. [Promises](../../docs/performance.md) has the figures for overload.
 
 | Condition | Fleet and rate | Result |
 |---|---|---|

@@ -134,7 +134,7 @@ It found one bug. Over HTTP, a `timeout` could carry a later try's message, such
 applied. `0da20be` mended it.
 
 The documents promise less than the design in one place. The design lets a failure reach a script that needs none of the failed server's objects only
-through a claim. [Limits on isolation](../../docs/promises.md#limits-on-isolation) lists more ways. The newest is that a purchase sent up to 100 ms after its stall
+through a claim. [Limits on isolation](../../docs/promises.md#what-needs-a-failed-server) lists more ways. The newest is that a purchase sent up to 100 ms after its stall
 fails holds up counts of the buyer's items. The bystanders here were reads and writes of fields, which meet none of those ways.
 
 Not checked: power cuts, since a killed process keeps its unsynced writes; delay, loss and drifting clocks; corrupt or full disks; brief keys' expiry;

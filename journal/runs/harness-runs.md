@@ -1,6 +1,6 @@
 # Runs of the fault harness, up to release 62b93f0
 
-Later runs are in [the checks of the promises](promise-checks.md). These were on AMD EPYC virtual machines. Commands are [the harness's](../../docs/promises.md#the-fault-harness), and those that start a cluster also need `--dir`.
+Later runs are in [the checks of the promises](promise-checks.md). These were on AMD EPYC virtual machines. Commands are [the harness's](../../docs/testing.md#real-processes), and those that start a cluster also need `--dir`.
 
 ## Safety
 

@@ -78,7 +78,7 @@ Each replays on its build, and is described as it was there. [The checkers' own 
 | 11618628 | The same | `age` | A step was confirmed by a follower that had stood still and one that had restarted: [bug 395](../bugs/395-old-replica-during-a-split.md) |
 
 In 11510675 the reader's machine stood still from 2,415 to 2,515 ms. Its read was asked at 1,981 ms and got at 2,618 ms with an age of 106 ms, and no later version was answered before 2,438 ms.
-That is within [the limits for hidden pauses](../../docs/promises.md#beyond-the-assumptions). The reader was a ghost, an object that the plan deletes and makes again, and the checker listed none of those.
+That is within [the limits for hidden pauses](../../docs/promises.md#two-bad-disks). The reader was a ghost, an object that the plan deletes and makes again, and the checker listed none of those.
 
 In 11404052 two shops call each other. The callers have work left and the callees have had effects, so each circle ends when a call times out after 2 s, as [Rivals](../../docs/concurrency.md#who-waits) says.
 The line's last three turns had each taken 2 s, and 11 stood in it. It refused event 416, which had 24 s left, by its rule of twice the expected wait.

@@ -3,7 +3,7 @@
 Each run starts every node as its own process, breaks them under load, records what clients send and get, and judges the record
 against [the list of promises](../promises.md). An independent review ran and judged them, and wrote none of the fixes. No run was repeated
 for a pass, and no check was loosened. The *history check* is a black-box recorder that is kept outside this repository. The *harness* is
-[`crates/faults`](../../docs/promises.md#the-fault-harness). All runs were on one 32-core host, whose other cores were busy.
+[`crates/faults`](../../docs/testing.md#real-processes). All runs were on one 32-core host, whose other cores were busy.
 
 ## Release 62b93f0
 
