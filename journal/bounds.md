@@ -59,3 +59,8 @@ Each overload had about 200,000 purchases and half a million refusals.
 | The nodes' anonymous memory, in MiB | 131 | 445 | 469 | 552 | 599 | 622 | 625 | 623 |
 
 The last four overloads added 3 MiB, where single readings differ by up to 20. So no request leaves anything behind. Tables that keep their largest size would explain the rest, but no heap profile was taken.
+
+## Since 0.3.0
+
+- If no message to a shard has been delivered for 2 s, or one waits for memory, a handler that keeps others waiting may pass the limit on undelivered messages, within its creator's share.
+- If thousands of watches on a node are lost again and again, they resume more slowly, at about 5,000 a second in each shard.
