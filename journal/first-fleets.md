@@ -116,3 +116,8 @@ Each session then sends each machine and each shard as much as it did there. It 
 
 The last fleet showed that the cost follows the pairs of a session and a shard. `bench --one-client` divides those by a driver's threads. Traffic between machines also grows with the grid, which 49 machines hardly show.
 So this takes 100 servers and 33 drivers, at the share that 192 would have. It also tries direct links for busy clients, and senders that follow a machine's real pace.
+
+## 7. Why do threads stand in line on a machine that is two fifths idle?
+
+Each node and switch of the last fleet waited for a core for a fifth of the time. That may come from how a guest's kernel places threads that wake together, which depends on the hypervisor and the tunnel.
+This takes twelve servers and four drivers, and tries the switch at a higher priority, nodes that preempt nobody, and a core for each.
