@@ -1,10 +1,14 @@
 //! Non-blocking sockets that carry frames, for a switch and for a node's port to it.
 
+mod couriers;
+mod outlet;
 mod pool;
 mod stream;
 
+pub use couriers::Couriers;
+pub use outlet::SPARE_BYTES;
 pub use pool::{Pool, StreamId};
-pub use stream::{SPARE_BYTES, Stream};
+pub use stream::Stream;
 
 use crate::clock;
 use lanternfall_model::{Micros, SECOND};

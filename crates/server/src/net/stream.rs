@@ -1,86 +1,28 @@
 //! One non-blocking connection, with or without TLS. A frame goes straight to the socket, and is copied only if that is full.
 
+use super::outlet::{Outlet, SPARE_BYTES};
 use lanternfall_client::transport::{header_for, take_frame};
 use lanternfall_model::{Error, prefetch, prefetch_spare};
-use mio::{Interest, Registry, Token, event::Event, unix::SourceFd};
+use mio::{Registry, Token, event::Event};
 use rustix::buffer::spare_capacity;
 use rustix::net::{RecvFlags, recv};
 use smallvec::SmallVec;
 use socket2::Socket;
 use std::io::{self, BufRead, ErrorKind, IoSlice, Read, Write};
-use std::{os::fd::AsRawFd, sync::Arc};
+use std::sync::Arc;
 
-/// An emptied buffer keeps no more than this, so that one burst does not cost memory for good.
-pub const SPARE_BYTES: usize = 256 << 10;
 /// A packet with one request.
 const SMALL_FRAME_BYTES: usize = 192;
 /// With this much room in its input, a stream reads straight into that.
 const OWN_ROOM_MIN: usize = 8 << 10;
-const GATHERED_BYTES: usize = 1 << 10;
 
 pub struct Stream {
-    socket: Socket,
-    registry: Arc<Registry>,
-    token: Token,
+    outlet: Arc<Outlet>,
     tls: Option<Box<rustls::Connection>>,
     input: Vec<u8>,
-    output: Output,
     is_hung_up: bool,
-    /// Only while the kernel is full, since a Unix socket reports room each time that the other side reads.
-    awaits_room: bool,
     /// Why the connection is over. Frames that arrived before that can still be taken.
     pub failure: Option<String>,
-}
-
-/// What the kernel has had no room for.
-#[derive(Default)]
-struct Output {
-    bytes: Vec<u8>,
-    written: usize,
-    has_written: bool,
-}
-
-/// Takes all that it is given: into the socket if nothing waits for that, and the rest into the output.
-struct Outlet<'a>(&'a Socket, &'a mut Output);
-
-/// The kernel takes longer over a list of slices than a small frame takes to copy.
-fn send_together(socket: &Socket, parts: &[IoSlice]) -> io::Result<usize> {
-    if parts.iter().map(|part| part.len()).sum::<usize>() > GATHERED_BYTES {
-        return socket.send_vectored(parts);
-    }
-    let mut bytes = SmallVec::<[u8; GATHERED_BYTES]>::new();
-    parts.iter().for_each(|part| bytes.extend_from_slice(part));
-    socket.send(&bytes)
-}
-
-impl Write for Outlet<'_> {
-    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        self.write_vectored(&[IoSlice::new(bytes)])
-    }
-
-    fn write_vectored(&mut self, parts: &[IoSlice]) -> io::Result<usize> {
-        let Outlet(socket, output) = self;
-        let mut sent = match output.bytes.is_empty().then(|| send_together(socket, parts)) {
-            Some(Ok(sent)) => sent,
-            Some(Err(error)) if error.kind() != ErrorKind::WouldBlock => return Err(error),
-            _ => 0,
-        };
-        output.has_written |= sent > 0;
-        for part in parts {
-            output.bytes.extend_from_slice(part.get(sent..).unwrap_or_default());
-            sent = sent.saturating_sub(part.len());
-        }
-        Ok(parts.iter().map(|part| part.len()).sum())
-    }
-
-    fn flush(&mut self) -> io::Result<()> {
-        let Outlet(socket, output) = self;
-        while output.written < output.bytes.len() {
-            output.written += socket.send(&output.bytes[output.written..])?;
-            output.has_written = true;
-        }
-        Ok(())
-    }
 }
 
 impl Stream {
@@ -90,46 +32,39 @@ impl Stream {
         registry: &Arc<Registry>,
         token: Token,
     ) -> io::Result<Stream> {
-        socket.set_nonblocking(true)?;
-        registry.register(&mut SourceFd(&socket.as_raw_fd()), token, Interest::READABLE)?;
+        let outlet = Arc::new(Outlet::new(socket, registry, token)?);
         let mut tls = tls.map(Box::new);
         // Callers bound the backlog in whole frames.
         tls.iter_mut().for_each(|tls| tls.set_buffer_limit(None));
-        let (input, output) = Default::default();
-        Ok(Stream {
-            socket,
-            registry: registry.clone(),
-            token,
-            tls,
-            input,
-            output,
-            is_hung_up: false,
-            awaits_room: false,
-            failure: None,
-        })
+        Ok(Stream { outlet, tls, input: Vec::new(), is_hung_up: false, failure: None })
     }
 
     pub fn token(&self) -> Token {
-        self.token
+        self.outlet.token
+    }
+
+    pub fn outlet(&self) -> &Arc<Outlet> {
+        &self.outlet
     }
 
     pub fn socket(&self) -> &Socket {
-        &self.socket
+        &self.outlet.socket
     }
 
     /// For the log.
     pub fn remote(&self) -> String {
-        let address = self.socket.peer_addr().ok().and_then(|address| address.as_socket());
+        let address = self.socket().peer_addr().ok().and_then(|address| address.as_socket());
         address.map_or_else(|| "unknown".into(), |address| address.to_string())
     }
 
     pub fn is_within_host(&self) -> bool {
         let ip = |address: io::Result<socket2::SockAddr>| Some(address.ok()?.as_socket()?.ip());
-        ip(self.socket.peer_addr()).is_some_and(|peer| peer.is_loopback() || Some(peer) == ip(self.socket.local_addr()))
+        ip(self.socket().peer_addr())
+            .is_some_and(|peer| peer.is_loopback() || Some(peer) == ip(self.socket().local_addr()))
     }
 
     pub fn is_connected(&self) -> bool {
-        self.output.has_written
+        self.outlet.has_written()
     }
 
     pub fn is_shaking_hands(&self) -> bool {
@@ -159,10 +94,10 @@ impl Stream {
         // A stream that has been busy has room of its own, which spares a copy.
         let spare = self.input.capacity() - self.input.len();
         let (room, outcome) = if self.tls.is_none() && spare >= OWN_ROOM_MIN {
-            let outcome = recv(&self.socket, spare_capacity(&mut self.input), RecvFlags::empty());
+            let outcome = recv(&self.outlet.socket, spare_capacity(&mut self.input), RecvFlags::empty());
             (spare, outcome.map(|(count, _)| count).map_err(io::Error::from))
         } else {
-            let count = self.socket.read(scratch);
+            let count = self.socket().read(scratch);
             (scratch.len(), count.and_then(|count| self.absorb(&scratch[..count]).map(|()| count)))
         };
         match outcome {
@@ -232,9 +167,9 @@ impl Stream {
         }
     }
 
-    /// The bytes that the kernel has not taken yet.
+    /// The bytes that wait for room in the kernel.
     pub fn backlog(&self) -> usize {
-        self.output.bytes.len() - self.output.written
+        self.outlet.backlog()
     }
 
     /// Call `flush` if it then `needs_flush`.
@@ -248,7 +183,7 @@ impl Stream {
         let parts = SmallVec::<[_; 8]>::from_iter([&header[..]].iter().chain(frame).map(|slice| IoSlice::new(slice)));
         let outcome = match &mut self.tls {
             Some(tls) => tls.writer().write_vectored(&parts).and_then(|_| self.write_sealed()),
-            None => Outlet(&self.socket, &mut self.output).write_vectored(&parts).map(drop),
+            None => (&*self.outlet).write_vectored(&parts).map(drop),
         };
         outcome.unwrap_or_else(|error| self.fail(error));
     }
@@ -262,31 +197,12 @@ impl Stream {
     }
 
     pub fn flush(&mut self) {
-        let outcome = match self.write_sealed().and_then(|()| Outlet(&self.socket, &mut self.output).flush()) {
-            Err(error) if error.kind() == ErrorKind::WouldBlock => self.await_room(true),
-            outcome => outcome.and_then(|()| self.await_room(false)),
-        };
-        outcome.unwrap_or_else(|error| self.fail(error));
-        let Output { bytes, written, .. } = &mut self.output;
-        if *written >= bytes.len() / 2 {
-            bytes.drain(..std::mem::take(written));
-        }
-        if bytes.is_empty() {
-            bytes.shrink_to(SPARE_BYTES);
-        }
-    }
-
-    fn await_room(&mut self, awaits_room: bool) -> io::Result<()> {
-        if std::mem::replace(&mut self.awaits_room, awaits_room) == awaits_room {
-            return Ok(());
-        }
-        let interest = if awaits_room { Interest::READABLE | Interest::WRITABLE } else { Interest::READABLE };
-        self.registry.reregister(&mut SourceFd(&self.socket.as_raw_fd()), self.token, interest)
+        self.write_sealed().and_then(|()| (&*self.outlet).flush()).unwrap_or_else(|error| self.fail(error));
     }
 
     fn write_sealed(&mut self) -> io::Result<()> {
         while let Some(tls) = self.tls.as_mut().filter(|tls| tls.wants_write()) {
-            tls.write_tls(&mut Outlet(&self.socket, &mut self.output))?;
+            tls.write_tls(&mut &*self.outlet)?;
         }
         Ok(())
     }
