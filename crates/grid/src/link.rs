@@ -1,9 +1,9 @@
 //! One connection between two stations: what waits for it, whether it lives, and how the two clocks relate.
 
 use crate::beat::rest_for;
-use crate::bundle::{Head, PacketHead, Target};
+use crate::bundle::PacketHead;
 use crate::queue::{Queue, Slices, consume_all, fronts};
-use crate::shorthand::{Reader, Writer};
+use crate::shorthand::{Era, Reader, Writer};
 use crate::{Class, LinkId, Opening, StationId, Wires, is_client};
 use lanternfall_model::{MS, Micros, wire};
 use std::collections::VecDeque;
@@ -32,7 +32,7 @@ pub struct Link {
     pub is_retiring: bool,
     pub peer_period: Micros,
     pub reader: Reader,
-    writers: [Writer; 4],
+    pub writers: [Writer; 4],
     queues: [Queue; 4],
     /// The peer's clock in its last packet, and this station's when that came.
     last_heard: Option<(Micros, Micros)>,
@@ -70,8 +70,8 @@ impl Conversion {
 
 impl Link {
     /// Its first packet is due at once, so that the peer has a stamp to echo.
-    pub fn new(id: LinkId, peer: StationId, opening: Opening) -> Link {
-        let (reader, writers, queues) = Default::default();
+    pub fn new(id: LinkId, peer: StationId, opening: Opening, era: Era) -> Link {
+        let (reader, queues) = Default::default();
         Link {
             id,
             peer,
@@ -80,7 +80,7 @@ impl Link {
             is_retiring: false,
             peer_period: 0,
             reader,
-            writers,
+            writers: [era; 4].map(Writer::new),
             queues,
             last_heard: None,
             write_at: 0,
@@ -108,20 +108,15 @@ impl Link {
         self.queues[class as usize].len()
     }
 
-    #[inline]
-    pub fn push(&mut self, head: Head, targets: &[Target], payload: &[u8]) -> usize {
-        let class = head.class as usize;
-        self.wants_answer |= !payload.is_empty() || targets[0].flags & Target::NUMBERED != 0;
-        self.queues[class].push(|bytes| self.writers[class].put(bytes, head, targets, payload))
+    /// Adds the bundle that `write` appends, and returns its size.
+    #[inline(always)]
+    pub fn push(&mut self, class: Class, wants_answer: bool, write: impl FnOnce(&mut Writer, &mut Vec<u8>)) -> usize {
+        self.wants_answer |= wants_answer;
+        self.queues[class as usize].push(|bytes| write(&mut self.writers[class as usize], bytes))
     }
 
     pub fn warm_output(&self, class: Class) {
         self.queues[class as usize].warm();
-        self.writers[class as usize].warm_if_few();
-    }
-
-    pub fn warm_route(&self, head: Head, target: &Target) {
-        self.writers[head.class as usize].warm(head, target);
     }
 
     /// `lost_at` is when a packet on any link last seemed to come from the future, as it does once this clock has stood still.

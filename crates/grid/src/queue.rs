@@ -1,11 +1,13 @@
 //! Bytes that wait to be written, and leave in whole pieces.
 
-use lanternfall_model::prefetch_spare;
+use lanternfall_model::{prefetch_bytes, prefetch_spare};
 use smallvec::SmallVec;
 use std::collections::VecDeque;
 
 /// A bundle with one request or answer.
 pub const PIECE_BYTES: usize = 128;
+/// A queue's buffer has left the processor's cache since the last beat, so each push loads the place of a later one.
+const WARMED_BYTES_AHEAD: usize = 3 * PIECE_BYTES;
 /// Where a piece ends is noted only this often.
 const CUT_BYTES: usize = 16 << 10;
 /// A long queue is kept in parts of this size, since one buffer that doubles would take several times its contents.
@@ -56,7 +58,7 @@ impl Queue {
     }
 
     /// Adds the piece that `write` appends, and returns its size.
-    #[inline]
+    #[inline(always)]
     pub fn push(&mut self, write: impl FnOnce(&mut Vec<u8>)) -> usize {
         if self.last.bytes.len() >= PART_BYTES {
             self.last.bytes.shrink_to_fit();
@@ -65,6 +67,7 @@ impl Queue {
         let Part { bytes, start, cuts } = &mut self.last;
         let before = bytes.len();
         write(bytes);
+        prefetch_bytes(bytes.as_ptr_range().end.wrapping_add(WARMED_BYTES_AHEAD), PIECE_BYTES);
         if bytes.len() >= cuts.back().unwrap_or(start) + CUT_BYTES {
             cuts.push_back(bytes.len());
         }

@@ -38,7 +38,7 @@ pub struct Topology {
 }
 
 /// What one station needs of the topology.
-#[derive(Default)]
+#[derive(Default, PartialEq)]
 pub struct Neighbours {
     /// The machines to keep links to, with their addresses.
     pub wanted: BTreeMap<StationId, String>,

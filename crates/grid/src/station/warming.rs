@@ -4,7 +4,7 @@
 //! since the last. Taken as the work comes to them, those misses follow each other. In short loops over many bundles they overlap.
 
 use super::{Inbox, Station};
-use crate::bundle::{Head, Target};
+use crate::shorthand::{Onward, Reader};
 use crate::{Class, LinkId, StationId, Wires};
 use lanternfall_model::prefetch;
 use smallvec::SmallVec;
@@ -13,6 +13,9 @@ use smallvec::SmallVec;
 const FEW_CHANNELS: usize = 48;
 /// What is loaded much further ahead has left the cache again when it is needed.
 pub const AHEAD: usize = 32;
+
+/// Most of a packet's bundles are only passed on, and need one line each.
+const BUNDLES_AHEAD: usize = 4 * AHEAD;
 
 pub type Few<T> = SmallVec<[T; AHEAD]>;
 
@@ -49,18 +52,24 @@ impl Station {
 
     /// For the first bundles of what is left of a packet. Returns how many bytes follow them.
     #[inline(never)]
-    pub(super) fn warm_for_bundles(&self, link: usize, mut bytes: &[u8], inbox: &impl Inbox) -> usize {
-        let reader = &self.router.link(link).reader;
-        let routes: Few<&(Head, Target)> = std::iter::from_fn(|| reader.skip(&mut bytes)).take(AHEAD).collect();
+    pub(super) fn warm_for_bundles(&self, reader: &Reader, mut bytes: &[u8], inbox: &impl Inbox) -> usize {
+        let mut routes = SmallVec::<[_; BUNDLES_AHEAD]>::new();
+        while let Some((hop, route)) = (routes.len() < BUNDLES_AHEAD).then(|| reader.skip(&mut bytes)).flatten() {
+            prefetch(hop);
+            routes.push((hop, route));
+        }
         if routes.len() > 1 {
-            routes.iter().for_each(|route| prefetch(*route));
-            let own = || routes.iter().filter(|(_, target)| target.station == self.me);
-            let keys = self.keys_for(own().map(|(head, _)| (head.from, head.class)));
-            own().for_each(|(head, _)| inbox.warm(head.from));
-            for (head, target) in routes.iter().filter(|(_, target)| target.station != self.me) {
-                self.router.warm_forwarding(*head, target);
+            let mut channels = Few::new();
+            for (hop, route) in routes {
+                if let Onward::Channel(key) = hop.onward {
+                    prefetch(route);
+                    channels.extend(self.channels.get(key as usize).inspect(|channel| prefetch(*channel)));
+                }
             }
-            self.warm_channels(&keys);
+            for channel in channels {
+                channel.warm();
+                inbox.warm(channel.peer);
+            }
         }
         bytes.len()
     }
@@ -69,7 +78,8 @@ impl Station {
     #[inline(never)]
     pub(super) fn warm_for_round(&self, keys: &[usize], wires: &impl Wires) {
         keys.iter().for_each(|key| prefetch(&self.channels[*key]));
-        let links = self.router.warm_links(keys.iter().filter_map(|key| self.router.link_to(self.channels[*key].peer)));
+        keys.iter().for_each(|key| prefetch(&self.usual[*key]));
+        let links = self.router.warm_links(keys.iter().filter_map(|key| self.usual[*key].direct_link()));
         keys.iter().for_each(|key| self.channels[*key].warm());
         for link in links.into_iter().map(|link| self.router.link(link)) {
             wires.warm(link.id);
