@@ -1,4 +1,4 @@
-//! Moves a busy node's memory into huge pages, away from the core.
+//! Moves a busy node's or switch's memory into huge pages, on a thread of its own.
 //!
 //! A step touches many pages once each, and in a virtual machine the walk to each costs more than the load. Huge pages
 //! shorten those walks. But a page fault that must find and clear one takes milliseconds, and a growing process can stand

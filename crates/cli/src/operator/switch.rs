@@ -19,5 +19,5 @@ pub struct Args {
 
 pub fn run(Args { address: (host, port), security, tuning, process }: Args) -> Result<()> {
     process.begin();
-    lanternfall_server::switch::run(process.switch(&host, port, &security, &tuning)?)
+    lanternfall_server::switch::run(process.switch(&host, port, &security, &tuning)?, crate::memory::keep_freed_blocks)
 }

@@ -86,14 +86,17 @@ impl Config {
 }
 
 /// Runs a switch until it is told to stop, and its nodes have. The process should then exit.
-pub fn run(config: Config) -> Result<()> {
+/// `on_thread` runs first on the switch's thread, for the program's allocator.
+pub fn run(config: Config, on_thread: fn()) -> Result<()> {
     config.check_exposure(config.listen)?;
     crate::raise_open_files()?;
     crate::huge_pages::refuse_at_faults();
+    crate::huge_pages::start_collapsing()?;
     // Catching SIGXFSZ keeps a log that cannot grow from ending the process.
     let mut signals = signal_hook::iterator::Signals::new([SIGINT, SIGTERM, SIGXFSZ])?;
     let mut turns = Turns::new(&config, config.bind()?, Housing::OwnProcess)?;
     crate::spawn_essential("switch", move || {
+        on_thread();
         let Err(error) = turns.run();
         tracing::error!("{error:#}");
         std::process::exit(1)
