@@ -5,7 +5,7 @@
 
 use super::{Inbox, Station};
 use crate::shorthand::{Onward, Reader};
-use crate::{Class, LinkId, StationId, Wires};
+use crate::{Class, LinkId, StationId, Wires, is_client};
 use lanternfall_model::prefetch;
 use smallvec::SmallVec;
 
@@ -33,11 +33,12 @@ impl Station {
         channels.filter_map(|channel| self.keys.get(&channel).copied()).collect()
     }
 
-    /// For frames that are about to be put on these clients' channels.
-    pub fn warm_for_frames(&self, clients: &[StationId]) {
-        let keys = self.keys_for(clients.iter().map(|client| (*client, Class::Requests)));
-        self.router.warm_links(clients.iter().filter_map(|client| self.router.link_to(*client)));
-        self.warm_channels(&keys);
+    /// For frames that are about to be put on these channels.
+    pub fn warm_for_frames(&self, channels: &[(StationId, Class)]) {
+        let keys = self.keys_for(channels.iter().copied());
+        keys.iter().for_each(|key| prefetch(&self.channels[*key]));
+        let clients = channels.iter().map(|(peer, _)| *peer).filter(|peer| is_client(*peer));
+        self.router.warm_links(clients.filter_map(|client| self.router.link_to(client)));
     }
 
     /// For a packet on each of these clients' links.
@@ -59,17 +60,16 @@ impl Station {
             routes.push((hop, route));
         }
         if routes.len() > 1 {
-            let mut channels = Few::new();
+            let mut keys = Few::new();
             for (hop, route) in routes {
                 if let Onward::Channel(key) = hop.onward {
                     prefetch(route);
-                    channels.extend(self.channels.get(key as usize).inspect(|channel| prefetch(*channel)));
+                    keys.push(key as usize);
                 }
             }
-            for channel in channels {
-                channel.warm();
-                inbox.warm(channel.peer);
-            }
+            keys.retain(|key| self.channels.contains(*key));
+            self.warm_channels(&keys);
+            keys.iter().for_each(|key| inbox.warm(self.channels[*key].peer));
         }
         bytes.len()
     }
