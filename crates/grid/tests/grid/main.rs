@@ -8,3 +8,4 @@ mod net;
 mod shortcuts;
 mod slow_lines;
 mod stories;
+mod tickets;
