@@ -121,3 +121,7 @@ So this takes 100 servers and 33 drivers, at the share that 192 would have. It a
 
 Each node and switch of the last fleet waited for a core for a fifth of the time. That may come from how a guest's kernel places threads that wake together, which depends on the hypervisor and the tunnel.
 This takes twelve servers and four drivers, and tries the switch at a higher priority, nodes that preempt nobody, and a core for each.
+
+## 8. Does the city load and run on 32 machines now?
+
+This repeats question 2, with 32 servers of four cores and two nodes, and five drivers. It then rolls the frozen city from 0.3.0 to this build under load.
