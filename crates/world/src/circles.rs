@@ -66,7 +66,7 @@ pub struct TracedLetter {
     pub sender: Name,
     pub session: u64,
     pub number: u64,
-    /// The call that has caused it, if it has a key.
+    /// The call that has caused it, if it has a key or does not name that call itself.
     pub cause: Option<(u64, u32)>,
     /// What refusing it would cost.
     pub refusal: Parting,

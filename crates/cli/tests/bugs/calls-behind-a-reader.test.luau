@@ -1,5 +1,3 @@
-local known_bug = require("./known_bug")
-
 local RELAY = [[local relay = {}
 function relay.call(self, event)
     self.state.n += 1
@@ -50,6 +48,6 @@ test("an avatar's events keep their order behind a reader of one's target", func
     check_order("ann")
 end)
 
-test("so do a client's events with no avatar", known_bug(9900, "they were swapped", function()
+test("so do a client's events with no avatar", function()
     check_order(nil)
-end))
+end)

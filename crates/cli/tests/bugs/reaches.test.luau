@@ -575,6 +575,69 @@ test("no client sees a client's later event without its earlier one, which has h
     assert(not sim.get("hall:it").state.refunded, "it was refunded")
 end)
 
+for title, close in { ["one turn"] = "world.now();", ["a reach"] = 'pay("c1:cell-1"); pay("c1:cell-1");' } do
+    test(`nor does another object's call, after a later event of {title}`, function()
+        open(
+            `{REFUND}function m.settle(self) self.state.n = 1; pay("slow:cell"); pay("slow:cell"); self.state.paid = true end\n`
+                .. `function m.close(self) {close} self.state.closed = true end\n`
+                .. 'function m.claim() world.call("hall:it", "refund") end'
+        )
+        sim.spawn("db:hall", { script = "hall" })
+        start("settle")
+        sim.advance(350)
+        start("close")
+        sim.advance(200)
+        sim.send("db:hall", "claim")
+        assert(not sim.get("hall:it").state.refunded)
+    end)
+end
+
+-- The first event draws a ticket, and must then wait for an older handler that has yet to write to `db:cell`.
+local DRAWS = {
+    ["one turn"] = "",
+    ["a read"] = "world.read(id, { fresh = true })",
+    ["one write"] = "pay(id)",
+    ["one call"] = "world.call(id, 'visit')",
+    ["a write and a record"] = "pay(id); world.store('paid'):set(id, true)",
+    ["a reach"] = "pay(id); pay(id)",
+}
+for _, first in { "one write", "one call", "a reach" } do
+    for second, body in DRAWS do
+        test(`a client's event of {second} draws its ticket after its earlier one of {first}, which waits`, function()
+            local draw = "local id = event.args; self.state.n += 1; world.store('tickets'):set(id, self.state.n)"
+            open(
+                `function m.first(self, event) {draw}; {DRAWS[first]} end\nfunction m.second(self, event) {draw}; {body} end\n`
+                    .. 'function m.older() for _ = 1, 3 do pay("c0:cell-4") end; pay("db:cell"); pay("c0:cell-4") end',
+                { n = 0 }
+            )
+            start("older")
+            sim.advance(20)
+            local one = start("first", "db:cell")
+            sim.advance(50)
+            sim.wait(start("second", cell(1)))
+            sim.wait(one)
+            expect(sim.store("hall:it", "tickets"), { ["db:cell"] = 1, [cell(1)] = 2 })
+        end)
+    end
+end
+
+test("a client's later event passes its earlier one that waits for an overdue letter, or that it does not clash with", function()
+    open(
+        [[function m.draw(self, event) self.state.n += 1; pay(event.args) end
+        function m.other(self) self.state.other = true end
+        function m.older() pay("slow:cell"); pay("db:cell"); pay("slow:cell") end]],
+        { n = 0 }
+    )
+    sim.slow("slow:cell", 3000)
+    start("older")
+    start("draw", "db:cell")
+    local since = sim.now()
+    sim.wait(start("other"))
+    assert(sim.now() - since < 100)
+    sim.wait(start("draw", cell(1)))
+    assert(sim.now() - since < 600)
+end)
+
 test("a long wait for rivals costs a first letter none of its time", function()
     open('function m.go(self) self.state.n += 1; pay("slow:cell"); pay("c1:cell-1"); pay("slow:cell") end', { n = 0 })
     crowd("go")

@@ -17,6 +17,11 @@ function hall.ask_late()
     world.write("town:a", { add = { n = 1 } })
     world.write("town:a", { add = { n = 1 } })
 end
+function hall.write_and_ask() world.write("town:a", { add = { n = 1 } }); world.send("desk:teller", "total") end
+function hall.call_and_ask() world.call("town:leaf", "bump"); world.send("desk:teller", "total") end
+function hall.ask_through_a_callee() world.call("town:leaf", "relay") end
+function hall.ask_through_a_timer() world.after(0, "ask") end
+function hall.ask_through_a_spawn() world.spawn({ name = "kid", script = "kid" }) end
 return hall
 ]]
 
@@ -24,12 +29,18 @@ local TELLER = [[
 return { total = function(self) self.state.total = world.read("town:pot", { fresh = true }).state.n end }
 ]]
 
+local LEAF = 'return { bump = function() end, relay = function() world.send("desk:teller", "total") end }'
+local KID = 'return { _init = function() world.send("desk:teller", "total") end }'
+
 local function pay_and_ask(hold: boolean?, ask: string, has_crash: boolean?)
     sim.deploy("hall", HALL)
     sim.deploy("teller", TELLER)
     sim.spawn("hall:it", { script = "hall" })
     sim.spawn("desk:teller", { script = "teller" })
     sim.spawn("town:pot", { state = { n = 0 } })
+    sim.deploy("leaf", LEAF)
+    sim.deploy("kid", KID)
+    sim.spawn("town:leaf", { script = "leaf" })
     sim.spawn("town:a")
     sim.spawn("slow:bank")
     sim.slow("slow:bank", 200)
@@ -58,3 +69,11 @@ end)
 test("so it does after a failover", function()
     pay_and_ask(nil, "ask", true)
 end)
+
+for _, ask in { "write_and_ask", "call_and_ask", "ask_through_a_callee", "ask_through_a_timer", "ask_through_a_spawn" } do
+    for _, has_crash in { false, true } do
+        test(`so does {ask}{if has_crash then ", after a failover" else ""}`, function()
+            pay_and_ask(nil, ask, has_crash)
+        end)
+    end
+end

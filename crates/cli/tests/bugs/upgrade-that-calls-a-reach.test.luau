@@ -1,7 +1,5 @@
 -- A callee's `_upgrade` calls back while its caller is half done.
 
-local known_bug = require("./known_bug")
-
 local HALL = [[
 local hall = {}
 function hall.register(self) self.state.count += 1; return self.state.count end
@@ -13,6 +11,12 @@ function hall.feed(self)
     self.state.last = count
     return number
 end
+function hall.overwrite(self)
+    local count = self.state.count
+    world.write("slow:bank", { add = { n = 1 } })
+    world.call("yard:pet", "number")
+    self.state.count = count + 10
+end
 return hall
 ]]
 
@@ -23,7 +27,10 @@ function pet.number(self) return self.state.number end
 return pet
 ]]
 
-local function feed_during_a_deploy(has_rival: boolean)
+local TWICE_UPGRADED_PET = UPGRADED_PET:gsub("self.state.number = ", 'world.write("hall:it", { add = { count = 1 } }); %0')
+
+-- Starts the hall's handlers 5 ms apart, and then deploys.
+local function deploy_during(names: { string }, pet: string?): { any }
     sim.deploy("hall", HALL)
     sim.deploy("pet", "return { number = function() return 0 end }")
     sim.spawn("hall:it", { script = "hall", state = { count = 0 } })
@@ -31,20 +38,40 @@ local function feed_during_a_deploy(has_rival: boolean)
     sim.spawn("slow:bank")
     sim.send("yard:pet", "number")
     sim.slow("slow:bank", 200)
-    if has_rival then
-        sim.start("hall:it", "rival")
+    local pending = {}
+    for at, name in names do
+        pending[at] = sim.start("hall:it", name)
         sim.advance(5)
     end
-    local feeding = sim.start("hall:it", "feed")
-    sim.advance(20)
-    sim.deploy("pet", UPGRADED_PET)
-    expect(sim.wait(feeding), 1)
+    sim.advance(15)
+    sim.deploy("pet", pet or UPGRADED_PET)
+    return pending
 end
 
 test("the call back runs inside a handler that is alone", function()
-    feed_during_a_deploy(false)
+    expect(sim.wait(deploy_during({ "feed" })[1]), 1)
 end)
 
-test("so it does inside one that overlaps another", known_bug(9100, "in a circle of calls", function()
-    feed_during_a_deploy(true)
-end))
+test("so it does inside one that overlaps another", function()
+    expect(sim.wait(deploy_during({ "rival", "feed" })[2]), 1)
+    expect(sim.get("hall:it").state, { count = 1, last = 0 })
+end)
+
+test("so do a write and a call back, one after the other", function()
+    expect(sim.wait(deploy_during({ "rival", "feed" }, TWICE_UPGRADED_PET)[2]), 2)
+end)
+
+test("its caller overwrites the call back's change no more than a holder does", function()
+    local ok, error = pcall(sim.wait, deploy_during({ "rival", "overwrite" })[2])
+    assert(not ok and error.code == "conflict")
+    expect(sim.get("hall:it").state.count, 1)
+end)
+
+test("a later handler that has missed the call back's change leaves a deadlock, which is parted", function()
+    local pending = deploy_during({ "rival", "feed", "feed" })
+    local ok, error = pcall(sim.wait, pending[2])
+    assert(not ok and error.code == "conflict")
+    pcall(sim.wait, pending[3])
+    expect(sim.send("yard:pet", "number"), 1)
+    expect(sim.get("hall:it").state.count, 1)
+end)

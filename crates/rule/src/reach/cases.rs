@@ -195,6 +195,11 @@ fn passers() -> Vec<Case> {
             PasserIgnoresEndedHandlers,
             trio(&[&[Set(Items), Write(TO_B), Get(P), Write(TO_B)], &[Get(Items), Set(Q)], &[Get(Q), Set(P)]]),
         ),
+        case("a call would see a client's later event, and miss its earlier one", LettersIgnoreEndedHandlers, {
+            let programs: [&[Op]; 4] =
+                [&[Write(TO_B), Write(TO_B), Set(P)], &[Set(Q)], &[Call(TO_A, 3)], &[Get(Q), Get(P)]];
+            Scenario { has_client: true, ..Scenario::new(&programs, &[(A, 0), (A, 1), (C, 2)]) }
+        }),
         case(
             "a callee views its caller, which writes that back",
             CalleesViewIsNoUse,

@@ -117,5 +117,6 @@ pub fn generate(seed: u64) -> Scenario {
         has_guesses: rng.u8(..3) == 0,
         cut_off: None,
         reaction: None,
+        has_client: rng.u8(..3) == 0,
     }
 }

@@ -46,6 +46,7 @@ pub enum Mistake {
     NoOnePasses,
     EveryReaderPasses,
     PasserIgnoresEndedHandlers,
+    LettersIgnoreEndedHandlers,
     LettersAreNoUse,
     CalleesViewIsNoUse,
     CallBackIsNoUse,

@@ -23,6 +23,8 @@ pub enum Spot {
     Part(Object, Part),
     /// A handler's own view of this object. The views of one object's handlers never go back.
     ViewOf(Object),
+    /// The order in which one client has sent its events.
+    Client,
 }
 
 /// How a use between two stretches with one letter may be out of order.

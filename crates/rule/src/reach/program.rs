@@ -115,6 +115,8 @@ pub struct Scenario {
     /// An object that answers nothing.
     pub cut_off: Option<Object>,
     pub reaction: Option<Reaction>,
+    /// Whether the first two events are one client's. The second then starts once the first has had a turn.
+    pub has_client: bool,
 }
 
 /// An outsider that acts on news of the last event. The judge counts what it does as that event's work.
@@ -144,6 +146,7 @@ impl Scenario {
             has_guesses: false,
             cut_off: None,
             reaction: None,
+            has_client: false,
         }
     }
 

@@ -4,7 +4,7 @@ use super::Setting;
 use super::mistake::Mistake::*;
 use super::program::{Code, Object, Op, Part, has_only_views};
 use super::set::{Mode, Place, Reach};
-use super::state::{Beginning, Handler, Id, Letter, Stage, World};
+use super::state::{Beginning, Handler, Id, Letter, Stage, World, id_of_event};
 use super::turn::{Claim, Ending, Turn};
 use super::walk::{Cursor, Question, stretch};
 
@@ -90,6 +90,11 @@ impl World {
         if setting.has(NoLanes) || (setting.has(CallBackSkipsItsLane) && handler.caller_at(handler.object()).is_some())
         {
             return None;
+        }
+        if setting.scenario.has_client && handler.id() == id_of_event(1) && handler.stage == Stage::Draft {
+            let is_unstarted = |it: &&Handler| it.object() == handler.object() && self.has_done_nothing(it.id());
+            let first = self.handlers.get(&id_of_event(0)).filter(|it| it.beginning == Beginning::First);
+            return first.filter(is_unstarted).map(Handler::id);
         }
         let lanes = &self.owners[handler.object()].lanes;
         let (sender, _) = lanes.iter().find(|it| it.1 == handler.id())?;
@@ -182,7 +187,9 @@ impl World {
             return false;
         }
         let ranks = self.owners[handler.object()].ranks.iter();
-        let mut ranks = ranks.filter(|rank| rank.open.is_some() || !setting.has(PasserIgnoresEndedHandlers));
+        let ignores_ended = setting.has(PasserIgnoresEndedHandlers)
+            || (setting.has(LettersIgnoreEndedHandlers) && !handler.bounds.is_empty());
+        let mut ranks = ranks.filter(|rank| rank.open.is_some() || !ignores_ended);
         let is_clear = !ranks.any(|rank| rank.used.clashes_with(turn.used));
         let is_reader = !turn.has_changes();
         (is_clear && (is_reader || !turn.has_looked())) || (is_reader && setting.has(EveryReaderPasses))

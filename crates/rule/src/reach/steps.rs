@@ -93,6 +93,7 @@ impl World {
             Ruling::Knocks(to, turn, claim) => self.after(|world| world.knock(setting, handler, to, &turn, &claim)),
             Ruling::Stands(turn, claim) => self.after(|world| {
                 world.take_rank(setting, handler, &turn, &claim);
+                world.tell_judge_of_client(setting, handler);
                 world.apply(setting, handler, &turn, claim);
             }),
             Ruling::Passes(turn) => self.after(|world| world.apply(setting, handler, &turn, Claim::default())),

@@ -4,7 +4,7 @@ use super::Setting;
 use super::order::{Leeway, Spot, Stretch, Use};
 use super::program::{OBJECTS, Object, Op, Part, has_only_views};
 use super::set::Mode;
-use super::state::{Beginning, Handler, News, Stage, World};
+use super::state::{Beginning, Handler, News, Stage, World, id_of_event};
 use super::turn::Turn;
 use super::walk::stretch;
 
@@ -57,6 +57,17 @@ impl World {
         if turn.uses.contains(&(Part::Route, Mode::Change)) {
             for other in (0..OBJECTS).filter(|other| !owners.iter().any(|it| it.0.object == *other)) {
                 self.is_rerouted[other] = true;
+            }
+        }
+    }
+
+    /// An event that has passed no one comes after its client's earlier one.
+    pub fn tell_judge_of_client(&mut self, setting: Setting, handler: &Handler) {
+        let is_first_turn = handler.stage != Stage::Open && handler.beginning == Beginning::First;
+        if setting.scenario.has_client && is_first_turn && handler.id() <= id_of_event(1) {
+            let by = self.stretch_of(setting, handler);
+            if !self.order.add(Use { spot: Spot::Client, mode: Mode::Change, by, leeway: Leeway::None }) {
+                self.news.push(News::Fault("a client's events are out of order"));
             }
         }
     }

@@ -98,8 +98,9 @@ impl Line {
     }
 
     fn is_barred_only_by_waiters(&self) -> bool {
-        let indexed =
-            [&self.used, &self.kept, &self.reaching].into_iter().flat_map(|index| index.users.values().flatten());
+        let leads = self.leads.values().flat_map(|leads| [&leads.with_avatars, &leads.others]);
+        let indexes = [&self.used, &self.kept, &self.reaching].into_iter().chain(leads);
+        let indexed = indexes.flat_map(|index| index.users.values().flatten());
         let mut clients = self.clients.iter().chain(&self.firm_clients);
         indexed
             .chain(&self.takers)

@@ -161,11 +161,7 @@ impl Owner {
         let (key, gate) = self.gate_at(&knock.target)?;
         let need = knock.fields.clone().map_or_else(|| Need::bare(Keeps::Nothing), Need::Write);
         // Only the write itself shows whether it may pass a start.
-        let blocker = self.obstacle(
-            gate,
-            &Asker { passes_start: PassesStart::Always, is_letter: true, ..Asker::default() },
-            &need,
-        );
+        let blocker = self.obstacle(gate, &Asker { passes_start: PassesStart::Always, ..Asker::default() }, &need);
         let reach = match (blocker, &knock.fields) {
             (Some(Blocker::Ranked(rank)), Some(fields)) if gate.ranks.at(rank).claim.reach_rank().is_some() => {
                 [&gate.ranks.by.reaches, &gate.ranks.by.premises].iter().filter_map(|it| it.first_clash(fields)).min()

@@ -9,6 +9,9 @@
 //!
 //! A read or a trade waits for the letters to its target. A draft that meets those twice *reserves* the target, which bars
 //! later letters to it until the draft has had its answer and its turn.
+//!
+//! A reach or a reservation keeps out only some events, where a holder keeps all in their order. So an event that waits for
+//! one has a `Lead`, and bars its client's later events that clash with it.
 
 use super::index::Index;
 use super::want::{Keeps, Need};
@@ -45,6 +48,20 @@ pub struct Client {
     pub is_for_avatar: bool,
 }
 
+/// All that a client's undone event has used, or can reach.
+#[derive(Clone)]
+pub struct Lead {
+    pub client: Client,
+    pub used: Footprint,
+}
+
+/// One client's leads. Two events with avatars are in no order, or a chance clash would stop a game server's whole crowd.
+#[derive(Default)]
+pub struct Leads {
+    pub(super) with_avatars: Index,
+    pub(super) others: Index,
+}
+
 pub struct Waiter {
     pub who: Who,
     pub need: Need,
@@ -56,6 +73,7 @@ pub struct Waiter {
     pub(super) is_stranded: bool,
     /// The client whose later requests it bars.
     client: Option<Client>,
+    lead: Option<Box<Lead>>,
 }
 
 #[derive(Default)]
@@ -82,6 +100,8 @@ pub struct Line {
     /// By session and place: those who keep their client's order, and those of them whom other avatars may not pass either.
     pub(super) clients: BTreeSet<(u64, u64)>,
     pub(super) firm_clients: BTreeSet<(u64, u64)>,
+    /// Those of the waiters who bar, by session.
+    pub(super) leads: BTreeMap<u64, Leads>,
     /// When the line last served a waiter.
     pub served: Micros,
     pub pace: Pace,
@@ -172,7 +192,7 @@ impl Line {
         self.get(place).map(|waiter| &waiter.need)
     }
 
-    pub fn join(&mut self, place: u64, who: Who, need: Need, client: Option<Client>) {
+    pub fn join(&mut self, place: u64, who: Who, need: Need, client: Option<Client>, lead: Option<Box<Lead>>) {
         self.clients.extend(client.map(|it| (it.session, place)));
         self.firm_clients.extend(client.map(|it| (it.session, place)));
         self.writes += usize::from(matches!(who, Who::Write(_)));
@@ -188,6 +208,7 @@ impl Line {
                 bars: false,
                 is_stranded: false,
                 client,
+                lead,
             },
         );
     }
@@ -281,6 +302,13 @@ impl Line {
         if let Some(entry) = waiter.client.filter(|it| it.is_for_avatar).map(|it| (it.session, place)) {
             _ = if bars { self.firm_clients.insert(entry) } else { self.firm_clients.remove(&entry) };
         }
+        if let Some(Lead { client, used }) = waiter.lead.as_deref() {
+            let leads = self.leads.entry(client.session).or_default();
+            index(if client.is_for_avatar { &mut leads.with_avatars } else { &mut leads.others }, place, used);
+            if leads.with_avatars.is_empty() && leads.others.is_empty() {
+                self.leads.remove(&client.session);
+            }
+        }
         match &waiter.need {
             Need::Turn { keeps: Keeps::Gate, .. } => _ = list(&mut self.takers),
             Need::Turn { keeps: Keeps::GateAndCalls, .. } => _ = (list(&mut self.takers), list(&mut self.callers)),
@@ -314,6 +342,17 @@ impl Line {
     pub fn last_of_client(&self, Client { session, is_for_avatar }: Client, place: u64) -> Option<u64> {
         let ahead = if is_for_avatar { &self.firm_clients } else { &self.clients };
         ahead.range((session, 0)..(session, place)).next_back().map(|(_, place)| *place)
+    }
+
+    /// The last waiter before this place whose lead clashes with a turn of the same client.
+    pub fn lead_before(&self, place: u64, client: Client, need: &Need) -> Option<u64> {
+        let Leads { with_avatars, others } = self.leads.get(&client.session)?;
+        if client.is_for_avatar && others.is_empty() {
+            return None;
+        }
+        let used = need.all_uses()?;
+        let of_avatars = with_avatars.last_clash_before(&used, place).filter(|_| !client.is_for_avatar);
+        others.last_clash_before(&used, place).max(of_avatars)
     }
 
     /// The last waiter before this place that a turn would keep out.

@@ -116,6 +116,12 @@ impl Gate {
     fn is_idle(&self) -> bool {
         self.holders.is_empty() && self.ranks.is_empty() && self.line.is_idle() && self.intents.is_empty()
     }
+
+    /// Whether it has a reach, a reservation, or someone who has waited for one.
+    #[inline]
+    fn keeps_out_only_some(&self) -> bool {
+        self.ranks.has_reaches() || !self.line.reserved.is_empty() || !self.line.leads.is_empty()
+    }
 }
 
 /// A shard's gates that are in use.
@@ -236,8 +242,11 @@ impl Gates {
     /// Whether a turn of this object must have its scope worked out.
     #[inline]
     fn needs_scope(&self, start: &Start) -> bool {
-        self.of(start)
-            .is_some_and(|it| it.ranks.has_reaches() || !it.holders.is_empty() || !it.line.reserved.is_empty())
+        self.of(start).is_some_and(|it| !it.holders.is_empty() || it.keeps_out_only_some())
+    }
+
+    fn keeps_out_only_some(&self, start: &Start) -> bool {
+        self.of(start).is_some_and(Gate::keeps_out_only_some)
     }
 }
 

@@ -3,17 +3,17 @@
 //! None undoes a turn that has stood or lets anyone see a handler half done. So the worst is a `conflict` for a write or a
 //! call that has done nothing.
 
-use super::key;
 use super::knocks::Stage;
 use super::line::{Waiter, Who};
 use super::tracers::Party;
 use super::want::{Keeps, Need};
+use super::{Gate, key};
 use crate::context::Context;
-use crate::ledger::Awaited;
+use crate::ledger::{Awaited, Claim, Role};
 use crate::owner::Owner;
 use crate::owner::running::drafts::Obstacle;
 use crate::owner::running::handlers::Handler;
-use crate::request::Caller;
+use crate::request::{Caller, Job};
 use crate::{Parting, TracedLetter};
 use lanternfall_model::backup::Callers;
 use lanternfall_model::protocol::Reply;
@@ -46,6 +46,17 @@ impl Approach {
         }
     }
 
+    /// Those of a request that waits for a start, with the call that the tracer has followed to it.
+    pub fn causes_of(&self, job: Option<&Job>) -> Option<Callers> {
+        let mut claims = job?.callers().map_or_else(Vec::new, |callers| callers.claims.clone());
+        if let Approach::Letter(TracedLetter { cause: Some(cause), .. }) = self
+            && !claims.contains(cause)
+        {
+            claims.push(*cause);
+        }
+        (!claims.is_empty()).then_some(Callers { claims, timeout_ms: 0 })
+    }
+
     /// What it costs to refuse the party, which is a letter of this number.
     fn refusal(&self, number: u64) -> Option<Parting> {
         match self {
@@ -55,6 +66,14 @@ impl Approach {
             Approach::Gate | Approach::Other => None,
         }
     }
+}
+
+/// Whether a tracer may go on from a handler with a reach, which a start would call back.
+#[derive(PartialEq)]
+pub enum Holding {
+    /// The handler can hold once the others have ended, so the circle is left to a later tracer.
+    NotYet,
+    Settled,
 }
 
 fn in_circle(object: &Name) -> Error {
@@ -184,6 +203,26 @@ impl Owner {
         };
         let error = self.free_key(&mut job.origin, in_circle(object), cx);
         self.answer(job.origin, Ok(Reply::Unmade(error)), Some(self.books.revision), cx);
+    }
+
+    /// A deploy can give a brief callee a start that calls back, and only a holder can be called back. A handler with a reach
+    /// can still take the gate if it is alone, and no other handler has had to count as later.
+    pub(super) fn hold_for_start(&mut self, object: &Name, lent: &Callers, cx: &Context) -> Holding {
+        let Some((_, Gate { ranks, .. })) = self.gate_at(object) else { return Holding::Settled };
+        let unsealed = ranks.all.iter().rev().take_while(|it| !ranks.passing.is_sealed(it.rank));
+        let reaches = unsealed.filter(|it| it.claim.has_reach() && !it.claim.is_reader).map(|it| it.handler);
+        let Some(id) = self.caller_among(reaches, Some(lent)) else { return Holding::Settled };
+        let caller = &self.running.handlers.by_id[&id];
+        let (rank, token) =
+            (caller.reach_rank().expect("just seen"), caller.progress.claim.as_ref().map(|it| it.token));
+        if ranks.all.len() > 1 || caller.draft.is_some() {
+            return if self.books.now_ms < ranks.overdue_at_ms(rank) { Holding::NotYet } else { Holding::Settled };
+        }
+        let past = ranks.passing.past_at(rank).cloned().unwrap_or_default();
+        let claim = token.map(|token| Arc::new(Claim::new(token, Role::Holds, past)));
+        self.with_handler(id, |owner, caller| owner.set_claim(caller, claim.clone()));
+        self.amend_progress(id, |progress| progress.claim = claim, cx);
+        Holding::Settled
     }
 
     /// A start runs inside any call or write that waits for it. So a letter that the start has caused gets that call's causes, if

@@ -18,9 +18,6 @@ pub struct Passing {
     index: Index,
     /// No one may count as earlier than the ranks below this.
     sealed_before: Rank,
-    /// No client's request and no send may either, since a later request of one of their clients has ended. A script's write or call still
-    /// may: it is in no client's order, and a deadlock would otherwise refuse it.
-    sealed_to_clients_before: Rank,
     /// The session of each handler with a reach that has one, and the same by session.
     sessions: Map<Rank, u64>,
     by_session: BTreeSet<(u64, Rank)>,
@@ -62,25 +59,28 @@ impl Passing {
     /// A request that passes no one has ended, and so comes after its client's earlier ones.
     pub fn seal_behind_client(&mut self, session: Option<u64>, end: Rank) {
         let earlier = session.and_then(|session| self.by_session.range((session, 0)..(session, end)).next_back());
-        self.sealed_to_clients_before = self.sealed_to_clients_before.max(earlier.map_or(0, |(_, rank)| rank + 1));
+        self.seal_before(earlier.map_or(0, |(_, rank)| rank + 1));
     }
 
     /// For a gate that is put aside, and will serve another object.
     pub fn unseal(&mut self) {
         self.sealed_before = 0;
-        self.sealed_to_clients_before = 0;
     }
 
-    /// The last reach before this rank whose avatar the turn sends for.
-    pub fn last_before_send(&self, scope: &Scope, end: Rank) -> Option<Rank> {
-        last_before(self.index.users_of(scope.sends_for?)?, end)
+    /// Whether a handler that has ended must count as later than this rank.
+    pub fn is_sealed(&self, rank: Rank) -> bool {
+        rank < self.sealed_before
+    }
+
+    /// The last reach before this rank that has the turn's avatar.
+    pub fn last_of_avatar(&self, scope: &Scope, end: Rank) -> Option<Rank> {
+        last_before(self.index.users_of(scope.source.filter(|_| scope.is_of_avatar)?)?, end)
     }
 
     /// The oldest rank that a turn with these uses can come before.
-    pub fn place_of(&self, used: &Footprint, scope: Option<&Scope>, is_letter: bool) -> Rank {
+    pub fn place_of(&self, used: &Footprint, scope: Option<&Scope>) -> Rank {
         let of_source = scope.and_then(|scope| self.index.users_of(scope.source?)?.back().copied());
         let last = self.index.last_clash_before(used, Rank::MAX).max(of_source);
-        let of_clients = if is_letter { 0 } else { self.sealed_to_clients_before };
-        last.map_or(0, |last| last + 1).max(self.sealed_before).max(of_clients)
+        last.map_or(0, |last| last + 1).max(self.sealed_before)
     }
 }

@@ -218,7 +218,7 @@ impl Ranks {
         let Indexes { footprints, counts, reaches, .. } = &self.by;
         let of_reaches = reaches.last_clash_before(&scope.now, end).max(reaches.last_clash_before(&scope.posts, end));
         let of_premises =
-            self.by.premises.last_clash_before(&scope.to_end, end).max(self.passing.last_before_send(scope, end));
+            self.by.premises.last_clash_before(&scope.to_end, end).max(self.passing.last_of_avatar(scope, end));
         let of_reaches = of_reaches.max(of_premises).max(self.by.premises.last_reader_before(&scope.now, end));
         if footprints.is_empty() {
             return of_reaches;
@@ -229,13 +229,7 @@ impl Ranks {
 
     /// The last reach that keeps out any other turn, which has used this. Its code ahead must be clear too, since its later
     /// turns are not compared again.
-    pub fn last_reach_against(
-        &self,
-        used: &Footprint,
-        scope: Option<&Scope>,
-        may_pass: bool,
-        is_letter: bool,
-    ) -> Option<Rank> {
+    pub fn last_reach_against(&self, used: &Footprint, scope: Option<&Scope>, may_pass: bool) -> Option<Rank> {
         if scope.is_some_and(|scope| scope.may_use_anything) {
             return self.last_reach();
         }
@@ -245,11 +239,10 @@ impl Ranks {
             let posted = scope.ahead.iter().filter_map(|used| self.by.ways.users_of(used.with(Mode::ChangesSome)));
             posted.filter_map(|ranks| ranks.back().copied()).max()
         });
-        let of_avatar = scope.and_then(|scope| self.passing.last_before_send(scope, Rank::MAX));
+        let of_avatar = scope.and_then(|scope| self.passing.last_of_avatar(scope, Rank::MAX));
         let firm = self.by.premises.last_clash_before(all, Rank::MAX).max(of_letters).max(of_avatar);
-        let passes = || {
-            self.by.reaches.first_clash(all).is_some_and(|first| self.passing.place_of(all, scope, is_letter) <= first)
-        };
+        let passes =
+            || self.by.reaches.first_clash(all).is_some_and(|first| self.passing.place_of(all, scope) <= first);
         self.by.reaches.last_clash_before(all, Rank::MAX).filter(|_| !(may_pass && passes())).max(firm)
     }
 

@@ -62,8 +62,9 @@ pub struct Scope {
     /// It has taken a view or the time, and has changed nothing.
     pub only_looks: bool,
     pub source: Option<Use>,
-    /// The source again, if it is an avatar and the turn sends. A send must not overtake that avatar's earlier events.
-    pub sends_for: Option<Use>,
+    /// The source is an avatar, so the turn waits for each older reach with that source. A send, a timer, a spawn or a callee
+    /// could otherwise carry a later event past an earlier one's writes.
+    pub is_of_avatar: bool,
 }
 
 impl Scope {
@@ -99,9 +100,8 @@ impl Scope {
                 call => call.targets().for_each(|id| now.add_use(use_of(id))),
             }
         }
-        let source = source_of(handler);
-        let sends_for = source.filter(|_| handler.start.event.from.is_none() && !has_failed && sends(actions));
-        Box::new(Scope { now, posts, source, sends_for, ..Scope::default() })
+        let is_of_avatar = handler.start.event.from.is_none();
+        Box::new(Scope { now, posts, source: source_of(handler), is_of_avatar, ..Scope::default() })
     }
 
     /// What the turn itself uses.

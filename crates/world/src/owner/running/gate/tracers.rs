@@ -9,7 +9,7 @@
 //! the next will follow.
 
 use super::line::Who;
-use super::partings::Approach;
+use super::partings::{Approach, Holding};
 use super::ranks::Rank;
 use super::{Key, LOOK_COST};
 use crate::context::Context;
@@ -193,8 +193,9 @@ impl Owner {
             leg.push(party.clone());
             let lent = tracer.lent.take();
             let is_at_gate = !is_round && matches!(awaited, Next::Keeper(_) | Next::Start(_));
-            let is_let_in = is_at_gate && lent.as_ref().is_some_and(|lent| self.lend_causes(object, &party, lent));
-            if is_let_in {
+            if let Some(lent) = lent.as_ref().filter(|_| is_at_gate)
+                && (self.hold_for_start(object, lent, cx) == Holding::NotYet || self.lend_causes(object, &party, lent))
+            {
                 return;
             }
             match awaited {
@@ -207,7 +208,7 @@ impl Owner {
                 Next::AheadInLane(party) => next = Some((party, approach.into_lane())),
                 Next::Locker(locker) => next = Some((Party::Handler(locker), Approach::Other)),
                 Next::Start(start) => {
-                    tracer.lent = self.job_of(object, &party).and_then(|job| job.callers()).cloned();
+                    tracer.lent = approach.causes_of(self.job_of(object, &party));
                     next = Some((Party::Handler(start), Approach::Other));
                 }
                 Next::Elsewhere(to, aim) => (exit, tracer.lent) = (Some((to, aim)), lent),
@@ -349,12 +350,16 @@ impl Owner {
             (false, true) => Parting::RefuseDeclared,
         };
         let awaited = self.handlers_of(object).flat_map(|it| &it.progress.waits).filter_map(|wait| wait.letter);
-        let cause = letter
-            .sender
-            .callers
-            .as_ref()
-            .filter(|_| letter.key.is_some() && claim.is_none_or(|claim| claim.rank().is_none()))
-            .and_then(|callers| last_call(callers));
+        let callers = letter.sender.callers.as_deref();
+        let cause = match claim {
+            // A letter that was posted under a reach does not name its handler.
+            Some(claim) if (claim.has_reach() || claim.has_gate()) && !handler.is_among(callers) => {
+                Some((claim.token, wait.ticket))
+            }
+            _ => callers
+                .filter(|_| letter.key.is_some() && claim.is_none_or(|it| it.rank().is_none()))
+                .and_then(last_call),
+        };
         let oldest_awaited = awaited.min()?;
         let traced =
             TracedLetter { sender: object.clone(), session: letter.session, number, cause, refusal, oldest_awaited };

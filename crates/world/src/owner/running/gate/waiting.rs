@@ -1,7 +1,7 @@
 //! Joining an object's line, moving up in it, and leaving it.
 
 use super::knocks::Knocking;
-use super::line::{Shelf, Waiter, Who};
+use super::line::{Lead, Shelf, Waiter, Who};
 use super::questions::Asking;
 use super::surveys::Survey;
 use super::votes::Vote;
@@ -54,6 +54,8 @@ pub struct Seat {
     in_line_since_ms: Option<u64>,
     /// It has asked a question, or has come behind an event of its client's that has.
     pub(super) leads_client: bool,
+    /// From its first wait for a reach or a reservation. It lasts through later questions and knocks.
+    lead: Option<Box<Lead>>,
     /// The calls at which it has waited. The last is the one at which it waits.
     calls: Vec<TimedCall>,
     pub(super) asking: Option<Box<Asking>>,
@@ -152,6 +154,11 @@ impl Owner {
         let line = self.gates().of(&handler.start).map(|gate| &gate.line);
         let follows = client.zip(line).is_some_and(|(it, line)| line.last_of_client(it, handler.place()).is_some());
         let rival = self.rival_of(handler, &want.need);
+        if let Some(client) = client.filter(|_| self.gates().keeps_out_only_some(&handler.start))
+            && let Some(used) = want.need.all_uses()
+        {
+            handler.draft().seat.lead = Some(Box::new(Lead { client, used }));
+        }
         if follows && rival.is_none() && matches!(want.need, Need::Turn { keeps: Keeps::Reach, .. }) {
             want.need = Need::Order;
         }
@@ -179,14 +186,15 @@ impl Owner {
         });
 
         // Its read or trade would let its client's later requests pass, and so does its wait for that.
-        let client = client.filter(|_| seat.leads_client && !matches!(want.need, Need::Receipts(..)));
+        let client = client.filter(|_| !matches!(want.need, Need::Receipts(..)));
+        let (client, lead) = (client.filter(|_| seat.leads_client), client.and_then(|_| seat.lead.clone()));
         let (key, place) = (key(&handler.start), handler.place());
         if handler.start.event.from.is_some() && !matches!(want.need, Need::Answer) {
             self.trace_soon(key.clone());
         }
         let line = &mut self.gates_mut().open(key.clone()).line;
         line.restart_pace_if_idle(cx.link.now);
-        line.join(place, Who::Handler(handler.id), want.need, client);
+        line.join(place, Who::Handler(handler.id), want.need, client, lead);
         line.file(place, Some(Shelf::Ready));
         line.set_bars(place, true);
         self.gates_mut().stir(key);

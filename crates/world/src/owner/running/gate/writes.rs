@@ -24,7 +24,6 @@ impl Asker<'_> {
     pub fn of_write(job: &Job) -> Asker<'_> {
         Asker {
             callers: job.callers(),
-            is_letter: job.sender().is_some(),
             client: job.is_ordered.then_some(Client { session: job.origin.session, is_for_avatar: false }),
             passes_start: passes_start(&job.op),
             ..Asker::default()
@@ -149,7 +148,7 @@ impl Owner {
         self.bar_lane(&job);
         let (place, used) = (self.running.handlers.next_id(), footprint_of(&job.op).expect("it is a write"));
         let line = &mut self.gates_mut().open(key.clone()).line;
-        line.join(place, Who::Write(job), Need::Write(used), None);
+        line.join(place, Who::Write(job), Need::Write(used), None, None);
         line.file(place, Some(Shelf::Ready));
         self.gates_mut().stir(key);
     }
@@ -175,7 +174,7 @@ impl Owner {
             && let Some(used) = footprint_of(&job.op)
         {
             let passing = &mut self.gate_mut(&key).ranks.passing;
-            passing.seal_before(passing.place_of(&used, None, job.sender().is_some()));
+            passing.seal_before(passing.place_of(&used, None));
         }
     }
 }
