@@ -76,7 +76,7 @@ Each of these gave another result than 0.3.0, and each has a case in `reaches.te
 | A teller totalled a pot without an accepted bid | A younger handler's send left at once | See [premises](#premises) |
 | A callee's burn failed, and a younger trade got the item | The trade's vote had been fetched early | A vote waits for older calls to its party |
 | Two guilds that gave to each other got `conflict`, if either had a timer | Each tick sealed all ranks, so no write could pass | An ended turn is put as early as its uses allow |
-| After that cure, a handler saw a later timer's change without an earlier one's, and likewise for one client's events | Those had been kept in order only by the seal | The order of timers is a premise. An ended event seals its client's earlier ones, against clients only. |
+| After that cure, a handler saw a later timer's change without an earlier one's, and likewise for one client's events | Those had been kept in order only by the seal | The order of timers is a premise. An ended event seals its client's earlier ones. Scripts' letters were exempt at first, which was [bug 10000](bugs/10000-a-call-sees-a-clients-events-out-of-order.md). |
 | Events that waited long for rivals timed out half done | Each lost knock was charged to the first letter | Only the last knock is |
 | A callee's `_init` could not call back | Its owner said "brief" while the start ran | It says so only once the start has ended |
 
@@ -101,7 +101,7 @@ A field is counted only if nothing looks at its sum and no wait parts the sum fr
 
 ## Measurements
 
-One object, on four nodes with 40 ms between them, eight quiet cores and data folders in memory. Each row is one run of three seconds at 3,000 a second, in a quick build of the branch `reach-depth`.
+One object, on four nodes with 40 ms between them, eight quiet cores and data folders in memory. Each row is one run of three seconds at 3,000 a second, in a quick build that also had the trial of depth.
 The two writes follow no count here. No row above the last two had an error.
 
 | Handler | Served a second | Server cores | Median and p99, in ms |
@@ -118,15 +118,15 @@ The two writes follow no count here. No row above the last two had an error.
 | Two calls deep | 457, and the rest timed out | 0.92 | |
 | Three calls deep | 1,439, and some timed out | 1.79 | |
 
-## Depth, which is not merged
+## Depth, which was not merged
 
-The branch `reach-depth` lets a call overlap whose callee calls further. Each callee's owner walks that handler, and names the fields that it reads, counts or changes. The call carries all of that as its bound.
-It passes the study's twelve shapes and sixteen guards, and 350 seeds. Two faults keep it out.
+A trial let a call overlap whose callee calls further. Its code was never on main, and no longer exists. Each callee's owner walked that handler, and named the fields that it reads, counts or changes. The call carried all of that as its bound.
+It passed the study's twelve shapes and sixteen guards, and 350 seeds. Two faults kept it out.
 
 | Fault | Cause | Next step |
 |---|---|---|
 | A handler that changes its callee's route, and then calls it, gets `conflict` half-way whenever its object is busy. So does one behind an older handler that will change the route. | Routes are compared only with letters that have ended, and not with reaches, sends or the handler's own letters. The model has those clauses. | Compare them, or let only readers rely on a route, since those can start again |
-| At 3,000 a second the queue collapses, with ten handlers run for each answer | Not found. Probably each holder's receipt outdates all drafts' answers, and after three surveys those hold too. | The story `calls_two_deep_to_one_bank_serve_a_crowd` on that branch shows it |
+| At 3,000 a second the queue collapses, with ten handlers run for each answer | Not found. Probably each holder's receipt outdates all drafts' answers, and after three surveys those hold too. | Begin with a story in which a crowd's calls go two deep to one bank |
 
 ## What the checks see
 

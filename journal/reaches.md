@@ -207,7 +207,7 @@ That is stricter than comparing results, since every use counts as seen. Uses un
 | The real walk | The model's code has no tables, closures or helpers. A change that is taken for a count is the one flaw that no check at run time catches. |
 | Counters that read | The model has one route, and nothing can count it. In the product, a counter may read only fields that hold strings. |
 | Sends, emits, spawns, locks, starts, `world.destroy`, `hold = true` | Sends and emits are parts, as today. The first design makes a callee's spawn, a start, a lock, a destroy, `hold = true` and over 256 objects everything. |
-| Clients' and timers' order | As today: nothing passes its own avatar or sender, and timers never pass |
+| Clients' and timers' order | Only one client's first two events are modelled. Nothing passes its own avatar or sender, and timers never pass. |
 | Views that are not fresh, and outsiders' changes | The model does not show why a passer that has looked must change nothing, nor why today's counts land late only if their handler has not looked. Keep both. |
 | Cached answers | Each draft asks for itself. An answer that relies on no route can be shared, at the price of `conflict` just after a deploy. |
 | A tracer that moves | The model sees a cycle at one moment. [The model of holds](model-of-the-rule.md#the-tracer) has a moving one. |

@@ -74,7 +74,7 @@ impl Passing {
 
     /// The last reach before this rank that has the turn's avatar.
     pub fn last_of_avatar(&self, scope: &Scope, end: Rank) -> Option<Rank> {
-        last_before(self.index.users_of(scope.source.filter(|_| scope.is_of_avatar)?)?, end)
+        last_before(self.index.users_of(scope.source.filter(|_| scope.follows_avatar)?)?, end)
     }
 
     /// The oldest rank that a turn with these uses can come before.

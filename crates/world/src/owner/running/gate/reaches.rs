@@ -162,7 +162,7 @@ impl Owner {
             return Some(waits_for(Want::answer(None)));
         }
         let used = uses::of_turn(handler, (frame.looks(), Some(patch)), (actions, false), &self.trades);
-        let mut scope = Scope::of(handler, &used, (actions, false), &self.trades);
+        let mut scope = Scope::in_reach(handler, &used, (actions, false), &self.trades);
         code.routes.iter().for_each(|field| scope.now.add(Part::Field(field.as_bytes()), Mode::Reads));
         scope.ahead = handler.reach_with(&code, actions);
         scope.premises = scope.now.premises();
@@ -224,7 +224,7 @@ impl Owner {
         };
         let claim = handler.progress.claim.clone().expect("it has a reach");
         let used = uses::of_turn(handler, (looks, patch), (actions, patch.is_none()), &self.trades);
-        let mut scope = Scope::of(handler, &used, (actions, patch.is_none()), &self.trades);
+        let mut scope = Scope::in_reach(handler, &used, (actions, patch.is_none()), &self.trades);
         let present = scope.present();
         self.schedule.queues.charge(LOOK_COST * present.size());
         if present.is_widened() {

@@ -62,9 +62,9 @@ pub struct Scope {
     /// It has taken a view or the time, and has changed nothing.
     pub only_looks: bool,
     pub source: Option<Use>,
-    /// The source is an avatar, so the turn waits for each older reach with that source. A send, a timer, a spawn or a callee
-    /// could otherwise carry a later event past an earlier one's writes.
-    pub is_of_avatar: bool,
+    /// The turn waits for each older reach of its avatar. A send, a timer, a spawn or a callee could otherwise carry a later
+    /// event past an earlier one's writes.
+    pub follows_avatar: bool,
 }
 
 impl Scope {
@@ -100,8 +100,22 @@ impl Scope {
                 call => call.targets().for_each(|id| now.add_use(use_of(id))),
             }
         }
-        let is_of_avatar = handler.start.event.from.is_none();
-        Box::new(Scope { now, posts, source: source_of(handler), is_of_avatar, ..Scope::default() })
+        let follows_avatar = handler.start.event.from.is_none();
+        Box::new(Scope { now, posts, source: source_of(handler), follows_avatar, ..Scope::default() })
+    }
+
+    /// The same for a handler that keeps a reach. Each of its turns is compared, so only one that may start another handler
+    /// must follow its avatar.
+    pub fn in_reach(
+        handler: &Handler,
+        own: &Footprint,
+        turn @ (actions, _): (&Actions, bool),
+        trades: &Trades,
+    ) -> Box<Scope> {
+        let starts_none = |call: &Call| matches!(call, Call::Write { .. } | Call::Trade { .. } | Call::Set { .. });
+        let mut scope = Scope::of(handler, own, turn, trades);
+        scope.follows_avatar &= !actions.calls.iter().all(|(_, call)| starts_none(call));
+        scope
     }
 
     /// What the turn itself uses.
