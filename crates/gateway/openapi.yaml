@@ -1093,8 +1093,8 @@ paths:
                           items: { type: integer }
                         obstacle:
                           type: string
-                          enum: [too_few_nodes, older_build, earlier_word]
-                          description: Why no node can be declared lost now, or only one at a time.
+                          enum: [too_few_nodes, earlier_word]
+                          description: Why no node can be declared lost now.
                   ended:
                     type: array
                     description: The shards that have lost three copies, and cannot be rebuilt from the disks in use.

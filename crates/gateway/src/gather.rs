@@ -66,10 +66,8 @@ pub struct Gathered {
     /// Whether some node has dropped lines past the cursor.
     pub has_gap: bool,
     pub unreachable: Vec<NodeId>,
-    #[serde(default)]
     pub testimonies: Vec<Testimony>,
     /// How many have the bars on their disks.
-    #[serde(default)]
     pub savers: usize,
 }
 
@@ -173,9 +171,7 @@ impl Gateway {
         };
         let elsewhere = reach::nodes_elsewhere(&map, self.config.node);
         let is_alone = !elsewhere.is_empty() && elsewhere.iter().all(|node| gathered.unreachable.contains(node));
-        // A node of 0.2.0 cannot read these, so its silence shows no cut. Their askers count the answers themselves.
-        let may_go_unread = matches!(question, Question::Claim { .. } | Question::SaveBars(_));
-        if is_alone && !may_go_unread { Err(reach::cut_off()) } else { Ok(gathered) }
+        if is_alone { Err(reach::cut_off()) } else { Ok(gathered) }
     }
 
     async fn ask_group(&self, question: &Question, group: &[NodeId]) -> Gathered {

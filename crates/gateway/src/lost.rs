@@ -25,8 +25,7 @@ pub struct ShardsSeen {
     owned: Vec<ShardId>,
     waits: Vec<(ShardId, Wait)>,
     barred: BTreeSet<NodeId>,
-    /// A node of 0.2.0 has none.
-    holdings: Option<Holdings>,
+    holdings: Holdings,
     /// Those of each shard that it leads.
     #[serde(default)]
     pub voters: Vec<(ShardId, Vec<NodeId>)>,
@@ -39,7 +38,7 @@ impl ShardsSeen {
             owned: owned.iter().map(|owned| owned.shard).collect(),
             waits: groups.iter().filter_map(|group| Some((group.shard, group.waits_for?))).collect(),
             barred: groups.iter().flat_map(|group| &group.barred).copied().collect(),
-            holdings: Some(holdings),
+            holdings,
             voters: led.map(|group| (group.shard, group.voters.clone())).collect(),
         }
     }
@@ -69,14 +68,12 @@ pub struct Awaited {
 #[serde(rename_all = "snake_case")]
 pub enum Obstacle {
     TooFewNodes,
-    /// Some nodes take the word for only one node at a time.
-    OlderBuild,
     /// Other silent nodes may have the bar of a word that did not finish.
     EarlierWord,
 }
 
 pub fn unserved(map: &ShardMap, loads: &Map<NodeId, NodeLoad>) -> Vec<Unserved> {
-    let holdings = Vec::from_iter(loads.values().filter_map(|load| load.shards.holdings.as_ref()));
+    let holdings = Vec::from_iter(loads.values().map(|load| &load.shards.holdings));
     let served = BTreeSet::from_iter(loads.values().flat_map(|load| &load.shards.owned));
     let mut shards = lanternfall_world::unserved(map, &|node| loads.contains_key(&node), &holdings);
     shards.retain(|shard| !served.contains(&shard.shard));
@@ -85,10 +82,7 @@ pub fn unserved(map: &ShardMap, loads: &Map<NodeId, NodeLoad>) -> Vec<Unserved> 
 
 /// A shard waits for a node if its restarted members say so, or if it has no quorum and that node is not known to be lost.
 pub fn awaited(map: &ShardMap, unserved: &[Unserved], loads: &Map<NodeId, NodeLoad>) -> Vec<Awaited> {
-    let obstacle = match Inquest::can_be_held_by(map, loads.len()) {
-        true => loads.values().any(|load| load.shards.holdings.is_none()).then_some(Obstacle::OlderBuild),
-        false => Some(Obstacle::TooFewNodes),
-    };
+    let obstacle = (!Inquest::can_be_held_by(map, loads.len())).then_some(Obstacle::TooFewNodes);
     let mut all = BTreeMap::<NodeId, Awaited>::new();
     let mut note = |node: NodeId, shard: ShardId, is_at_stake: bool| {
         let awaited = all.entry(node).or_insert_with(|| Awaited {
@@ -113,7 +107,7 @@ pub fn awaited(map: &ShardMap, unserved: &[Unserved], loads: &Map<NodeId, NodeLo
     for (_, wait) in loads.values().flat_map(|load| &load.shards.waits) {
         all.entry(wait.node).and_modify(|awaited| awaited.moved.extend(wait.moved));
     }
-    let holdings = Vec::from_iter(loads.values().filter_map(|load| load.shards.holdings.as_ref()));
+    let holdings = Vec::from_iter(loads.values().map(|load| &load.shards.holdings));
     let mut all = Vec::from_iter(all.into_values());
     note_refusals(map, unserved, &holdings, &mut all);
     all

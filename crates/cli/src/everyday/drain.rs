@@ -82,8 +82,7 @@ fn remedy(
             "That may lose acknowledged changes: in {count} of those shards, another node was started on an old copy of its folder"
         ),
     };
-    let is_named =
-        |other: &&Awaited| !other.up && other.beyond_rescue.is_empty() && (obstacle.is_none() || other.node == *node);
+    let is_named = |other: &&Awaited| !other.up && other.beyond_rescue.is_empty();
     let away = Vec::from_iter(all.iter().filter(is_named).map(|other| other.node.to_string()));
     format!(
         "{} shards are not served until node {node} is back. Start every node that you can. If the disks of the rest are \
