@@ -149,7 +149,7 @@ pub fn backs_up_no_early_spawns(format: Format) -> bool {
     format <= PREVIOUS
 }
 
-/// Format 8 has no `Effect::Archive`, no `Backing::Transfer` and no `Backup::Archive`.
+/// Format 8 has no `Effect::Archive`, no `Backing::Transfer`, no `Backup::Archive` and no `PeerMessage::BeingRestored`.
 pub fn lacks_archive(format: Format) -> bool {
     format <= PREVIOUS
 }

@@ -126,7 +126,7 @@ fn show_nodes(mut nodes: Vec<Node>, machines: &[MachineLoad], mut risks: Vec<Str
     let objects: u64 = nodes.iter().map(|node| node.objects).sum();
     say(format_args!("{up} of {} nodes up, with {objects} objects and scripts", nodes.len()));
     if nodes.iter().any(|node| node.restoring) {
-        say("a restore has not finished: no timer runs, and no backup can be taken");
+        say("a restore has not finished, so the cluster serves no object");
     }
     if let Some(age_s) = nodes.iter().filter_map(|node| node.archive_age_s).reduce(f64::min) {
         say(format_args!("the archive's newest moment that can be restored is {age_s:.0} s old"));

@@ -368,3 +368,34 @@ async fn a_backup_counts_only_with_all_its_parts_and_a_world_that_lacks_a_part_n
     assert_eq!(count_of(&new), 1);
     assert_eq!(succeed(command("backup", &new, &dir.join("again.jsonl")))["items"]["coins"], 61_000);
 }
+
+#[test]
+fn a_world_that_is_half_restored_from_a_file_never_serves() {
+    let (old, dir) = (world::start(), tempfile::tempdir().unwrap());
+    let file = dir.path().join("backup.jsonl");
+    // Enough to keep the restore busy while the test looks.
+    let filler = (0..200_000).map(|n| format!("{}\n", json!({ "id": format!("f{n}"), "items": { "coins": 1 } })));
+    for lines in Vec::from_iter(filler).chunks(50_000) {
+        old.ok(1, "POST", "/v1/objects", lines.concat());
+    }
+    succeed(command("backup", &old, &file));
+
+    let new = Cluster::start(4);
+    let mut restore = with(command("restore", &new, &file), &["--keep-tokens"]).stdout(Stdio::null()).spawn().unwrap();
+    let objects = || {
+        let cluster = new.ok(1, "GET", "/v1/cluster", "");
+        cluster["nodes"].as_array().unwrap().iter().filter_map(|node| node["objects"].as_u64()).sum::<u64>()
+    };
+    wait_for("the first objects", || (objects() > 1_000).then_some(()));
+    signal(restore.id(), Signal::STOP);
+    let operator = Visitor::operator(&new, 1);
+    let read = |n| operator.send(&format!("GET /v1/objects/f{n}?timeout_ms=300"), "").status;
+    let codes = [1, 70_000, 140_000, 199_999].map(read);
+    let creation = operator.send("PUT /v1/objects/intruder?timeout_ms=300", "{}").status;
+    let restored = objects();
+    signal(restore.id(), Signal::CONT);
+    assert!(restore.wait().unwrap().success());
+    assert!(restored < 200_000, "the restore had ended before the test looked");
+    assert_eq!((codes, creation), ([503; 4], 503));
+    assert_eq!([1, 199_999].map(read), [200; 2]);
+}

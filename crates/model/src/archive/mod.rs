@@ -42,9 +42,9 @@ pub enum Ask {
     Restorable { revision: u64, unix_ms: u64 },
     /// The time before which the shard's history may lack rows, in `Reply::Count`.
     HistorySince,
-    /// Follows a restore's beginning, with what its backup says of that time. If it `closes` the shard, that refuses all but the
-    /// restore's requests until it has finished. It is a `conflict` if the shard no longer has these slots.
-    Restore { slots: Slots, history_since_ms: Option<u64>, closes: bool },
+    /// Follows a restore's beginning, with what its backup says of that time. It is a `conflict` if the shard no longer
+    /// has these slots.
+    Restore { slots: Slots, history_since_ms: u64 },
     /// For the shard of `backup::CLAIMED`. Answered with `Answer::Attendance`.
     Attend(Attendance),
     /// That of the request's object, in `Reply::Count`.

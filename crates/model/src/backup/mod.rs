@@ -18,7 +18,8 @@
 //!
 //! A restore makes the objects first. One with anything to run is *dormant*, and takes no event until its handlers,
 //! letters, timers, watches and stores are all back. So nothing runs in a world that lacks a part. The shards' clocks
-//! stand still until every object has started, so no one's wait runs out for an object that is still dormant.
+//! stand still until every object has started, so no one's wait runs out for an object that is still dormant. Until then
+//! every shard is also closed to clients.
 
 mod blocks;
 mod checks;

@@ -304,9 +304,8 @@ impl<F: Read + Seek + Send> Restore<F> {
 
     /// These follow the beginning, and may be repeated. A backup of format 7 or earlier has none, so any cluster can take it.
     pub fn terms(&self, map: &ShardMap) -> Vec<Request> {
-        let (history_since_ms, closes) = (self.header.history_since_ms, self.is_part);
-        let terms = |slots| Backup::Archive(Ask::Restore { slots, history_since_ms, closes });
-        if closes || history_since_ms.is_some() { to_every_shard(map, terms) } else { Vec::new() }
+        let Some(history_since_ms) = self.header.history_since_ms else { return Vec::new() };
+        to_every_shard(map, |slots| Backup::Archive(Ask::Restore { slots, history_since_ms }))
     }
 
     /// A part's stages pause at each meeting. This goes on, and says what all the parts must first have ended.

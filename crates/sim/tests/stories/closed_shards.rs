@@ -1,9 +1,8 @@
-//! A restore from an archive closes every shard, and no client sees an object until it has opened them again.
+//! A restore closes every shard, and no client sees an object until it has opened them again.
 
 use crate::backup::ask;
 use lanternfall_client::Peek;
 use lanternfall_client::session::Options;
-use lanternfall_model::archive::Ask;
 use lanternfall_model::backup::{Backup, Object, Small, shard_addresses};
 use lanternfall_model::protocol::Reply;
 use lanternfall_model::{Code, Items, MS, OPERATOR, Packed, Principal, SECOND, ShardMap, Slot, slot_of};
@@ -28,7 +27,6 @@ fn tell_every_shard(cluster: &mut Cluster, request: impl Fn((Slot, Slot)) -> Bac
 
 fn restore_half(cluster: &mut Cluster) {
     tell_every_shard(cluster, |slots| Backup::BeginRestore { slots, clock_ms: 0, revision: 0 });
-    tell_every_shard(cluster, |slots| Backup::Archive(Ask::Restore { slots, history_since_ms: None, closes: true }));
     let (script, version, state_version, life, stay, sensors) = Default::default();
     let (creator, state, items) = (OPERATOR.into(), Packed::EMPTY_MAP, Items::NONE);
     let object = Object { creator, script, state, items, version, state_version, life, stay, sensors };

@@ -27,7 +27,7 @@ const STOPPED: &str = "the restore stopped part of the way; run it again on a ne
 type Notice = (Option<String>, Http);
 
 #[derive(clap::Args)]
-#[command(after_help = "Keep game servers away from the cluster until this has finished.
+#[command(after_help = "The cluster refuses requests for objects until this has finished.
 Old tokens are retired. If yours is one, a new one is written to the cluster's file.")]
 pub struct Args {
     /// A file from `lanternfall backup`, - for standard input, or a folder from `lanternfall archive`

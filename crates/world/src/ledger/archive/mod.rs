@@ -30,7 +30,7 @@ pub enum ArchiveEffect {
     /// The same for the row that this hold will make, if it commits.
     HeldFor { id: Name, hold: u64, by: Name },
     /// As in `Ask::Restore`.
-    Restore { history_since_ms: Option<u64>, closes: bool },
+    Restore { history_since_ms: u64 },
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -41,8 +41,6 @@ pub struct Archive {
     pub restorable_ms: u64,
     /// For each hold of a client's transfer, its object and that client's holder.
     askers: Table<u64, (Name, Name)>,
-    /// Until a restore has finished, the shard takes no other request.
-    pub is_closed: bool,
     /// The time before which the history that a restore has brought may lack rows, if its backup has said.
     restored_since_ms: Option<u64>,
 }
@@ -65,14 +63,13 @@ impl Archive {
 
     /// Whether a snapshot can leave it out.
     pub(super) fn is_empty(&self) -> bool {
-        let Archive { kept, restorable_ms, askers, is_closed, restored_since_ms } = self;
-        kept.is_none() && *restorable_ms == 0 && askers.is_empty() && !is_closed && restored_since_ms.is_none()
+        let Archive { kept, restorable_ms, askers, restored_since_ms } = self;
+        kept.is_none() && *restorable_ms == 0 && askers.is_empty() && restored_since_ms.is_none()
     }
 
     /// An archiver begins afresh with a restored world.
-    pub(super) fn note_restoring(&mut self, is_restoring: bool) {
+    pub(super) fn note_restoring(&mut self) {
         self.kept = None;
-        self.is_closed &= is_restoring;
     }
 
     /// The ring has no more room for this chunk.
@@ -96,9 +93,9 @@ impl Archive {
     /// Its rows, each encoded, in no order.
     pub(super) fn rows(&self) -> Vec<Vec<u8>> {
         use lanternfall_model::wire::encode;
-        let Archive { kept, restorable_ms, askers, is_closed, restored_since_ms } = self;
+        let Archive { kept, restorable_ms, askers, restored_since_ms } = self;
         let mut rows = Vec::from_iter(askers.iter().map(|row| encode(&row)));
-        rows.push(encode(&(restorable_ms, is_closed, restored_since_ms)));
+        rows.push(encode(&(restorable_ms, restored_since_ms)));
         if let Some(Kept { bytes_max, read_at_ms, unread, notes }) = kept.as_deref() {
             rows.push(encode(&(bytes_max, read_at_ms, unread)));
             rows.extend(notes.rows());
@@ -137,10 +134,7 @@ impl Ledger {
             }
             ArchiveEffect::By(by) => history.push_holder(&by, mark, |chunk| archive.take_evicted(chunk)),
             ArchiveEffect::HeldFor { id, hold, by } => archive.askers.insert(hold, (id, by)),
-            ArchiveEffect::Restore { history_since_ms, closes } => {
-                archive.restored_since_ms = history_since_ms;
-                archive.is_closed = closes;
-            }
+            ArchiveEffect::Restore { history_since_ms } => archive.restored_since_ms = Some(history_since_ms),
         }
     }
 }

@@ -46,10 +46,10 @@ impl Owner {
                 None
             }
             Ask::HistorySince => return Ok(Reply::Count(self.books.history_since_ms())),
-            Ask::Restore { slots: (first, last), history_since_ms, closes } => {
+            Ask::Restore { slots: (first, last), history_since_ms } => {
                 self.check_not_split(first).and(self.check_not_split(last))?;
                 require(self.books.is_restoring, "the shard is not being restored")?;
-                self.record_for_archive(ArchiveEffect::Restore { history_since_ms, closes }, cx);
+                self.record_for_archive(ArchiveEffect::Restore { history_since_ms }, cx);
                 None
             }
             Ask::StateVersion => return Ok(Reply::Count(self.books.state_version_of(id).into())),

@@ -3,9 +3,7 @@
 //! Each part keeps telling one shard how far it has come, and hears the same of the others. A new owner therefore knows all
 //! again within a moment, and nothing need be logged.
 
-use crate::request::{Caller, Job, being_restored};
 use lanternfall_model::archive::{Attendance, Stage};
-use lanternfall_model::protocol::Op;
 use lanternfall_model::{Code, Error, MS, Micros, SECOND};
 
 /// A part that has only read its files, and has been silent this long, can be run again.
@@ -33,14 +31,5 @@ impl Parts {
         }
         self.0.push((news, now));
         Ok(self.0.iter().map(|(it, heard)| (*it, ((now - heard) / MS).try_into().unwrap_or(u32::MAX))).collect())
-    }
-}
-
-/// A shard that is closed takes only a restore's own requests, and the letters of the handlers that it has started.
-#[cold]
-pub fn check_while_closed(job: &Job) -> Result<(), Error> {
-    match (&job.caller, &job.op) {
-        (Caller::Script { .. }, _) | (_, Op::Backup(_) | Op::RestoreScript { .. } | Op::Admin(_)) => Ok(()),
-        _ => Err(being_restored()),
     }
 }

@@ -197,10 +197,6 @@ impl Owner {
 
     pub(super) fn show_feed(&mut self, id: &Name, after: Option<u64>, limit: u32) -> Outcome {
         let (limit, wants_keys) = KeyedPage::split_limit(limit);
-        // Its parts come back in any order, so a reader's cursor could pass some.
-        if self.books.is_restoring {
-            return Err(Code::Refused.because("a restore has not finished with this feed"));
-        }
         let empty = Store::default();
         let feed = self.books.store_of(id, &ENTRIES).unwrap_or(&empty);
         let dropped = self.books.store_of(id, &DROPPED).map_or(0, |store| number_in(store.get(&DROPPED).bytes()));

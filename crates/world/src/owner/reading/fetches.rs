@@ -87,7 +87,7 @@ impl Fetches {
                 Some(steps) => PeerMessage::FetchedChanges { fetch, view, steps, leased, electorate },
                 None => PeerMessage::Fetched { fetch, view, leased, electorate },
             };
-            if books.archive.is_closed {
+            if books.is_restoring && !crate::previous::lacks_archive(link.format) {
                 link.send(asker.node, PeerMessage::BeingRestored);
             }
             link.send(asker.node, answer);

@@ -743,7 +743,7 @@ impl Streams {
     /// Needs the lease, and shows nothing while a restore has closed the shard. Says whether it has left some work for the next step.
     #[inline]
     pub fn serve(&mut self, books: &Books, confirmed_at: Micros, cx: &mut Context) -> bool {
-        !self.due.is_empty() && !books.archive.is_closed && self.serve_due(books, confirmed_at, cx)
+        !self.due.is_empty() && !books.is_restoring && self.serve_due(books, confirmed_at, cx)
     }
 
     fn serve_due(&mut self, books: &Books, confirmed_at: Micros, cx: &mut Context) -> bool {
