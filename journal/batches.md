@@ -12,7 +12,7 @@ One Python process sent 1,100 events a second, and TypeScript 2,500. Each event 
 | When is it answered? | Each line as it ends | One answer for all would make every call wait for the slowest handler, or for a failed shard, which breaks promise 5 |
 | Who resends? | Each call's own loop, for which a batch is only one way to make an attempt | A queue that resends whole batches would need its own copy of the rules about doubt |
 | How does a lone call go? | By its own route | Always batching is less code, but a proxy's log would name no object, and 0.3.0 could not serve it |
-| What keeps the order between requests? | The head of the answer, which says that all calls have started. A later call to one of those objects waits for it. | One request at a time would cost every call half a round trip. Numbered calls would need a session at the gateway. |
+| What keeps the order between requests? | The head of the answer, which says that all calls have started. A later call to one of those objects waits for it, or for their answers if it [goes to another node](bugs/7401-anothers-resend-reorders-overlapping-calls.md). | One request at a time would cost every call half a round trip. Numbered calls would need a session at the gateway. |
 | Does an avatar's event wait for its last? | Only if both are in one batch | With no such rule, `enter` would not see the `buy` before it. With it everywhere, a handler that waits for its avatar's next event would hang whenever the client is busy ([bug 2503](bugs/README.md)). |
 | What if a node has no batches? | The calls go again alone, under the same keys and in doubt, and batches are tried again in 30 s | Asking for the version first would not help behind a balancer |
 

@@ -604,7 +604,7 @@ Up to 94 they are the bugs of 62b93f0, ranked within their kinds. Those from 100
 | [6505](6505-one-node-stops-a-client.md) | One node's certificate stopped the Python client | Fixed |
 | [7300](7300-a-spawns-view-fails-a-later-write.md) | A write with the version of a spawn's view got `conflict` with no rival | Fixed |
 | [7400](7400-a-batch-turns-round-in-an-outage.md) | A batch's calls ran in reverse after a second with no owner | Fixed |
-| [7401](7401-anothers-resend-reorders-overlapping-calls.md) | The resend of one call can reorder a client's other calls | Open |
+| [7401](7401-anothers-resend-reorders-overlapping-calls.md) | The resend of one call can reorder a client's other calls | Fixed |
 | [7500](7500-transfers-put-off-stale.md) | Transfers put off the `stale` of a read whose bound could not be met | Fixed |
 | [7501](7501-a-cut-off-node-repeats-its-window.md) | A node that is cut off repeats its window of subscriptions at every reset | Fixed |
 | [7800](7800-a-frozen-node-reads-its-own-lost-shard.md) | A node whose clock had stood still gave a view with too low an age | Fixed |

@@ -1,7 +1,10 @@
-"""Makes attempts at one node. Calls that overlap share a request to `/v1/batch`, and a lone one takes its own route.
+"""Makes attempts. Calls that overlap share a request to `/v1/batch`, and a lone one takes its own route.
 
 A node starts a batch's calls in order before it answers with the head. So a call waits for the head of an earlier
-request for its object, and for no other. Nothing is sent again here: each call's own loop does that, under its own key.
+request for its object, and for no other. A call that leaves for another node waits for the earlier calls' answers,
+since those may still be on their way from the first node to the owner.
+
+Nothing is sent again here: each call's own loop does that, under its own key.
 """
 
 import asyncio
@@ -43,6 +46,8 @@ class Request:
     is_fleeting: bool = False
     # The object among whose calls it keeps its place, if a batch takes its route.
     object: str | None = None
+    # Where its latest attempt has gone.
+    url: str = ""
 
 
 class Answer(NamedTuple):
@@ -73,6 +78,12 @@ class _Call(NamedTuple):
             self.answer.set_result(outcome)
 
 
+class _Exchange(NamedTuple):
+    url: str
+    left_at: float
+    calls: list[_Call]
+
+
 async def answer_of(response: Response) -> Answer:
     body = await response.read()
     try:
@@ -82,18 +93,20 @@ async def answer_of(response: Response) -> Answer:
 
 
 class Link:
-    def __init__(self, pool: Pool) -> None:
-        self.pool, self._loop = pool, asyncio.get_running_loop()
+    """A queue of attempts. Each goes to the node that `choose_url` names when the attempt leaves."""
+
+    def __init__(self, choose_url: Callable[[], str], pool_of: Callable[[str], Pool]) -> None:
+        self._choose_url, self._pool_of, self._loop = choose_url, pool_of, asyncio.get_running_loop()
         self._queue: list[_Call] = []
         self._next_flush: asyncio.Handle | None = None
         self._last_left_at = self._unbatched_until = 0.0
-        self._open: set[asyncio.Task[None]] = set()
+        self._open: dict[asyncio.Task[None], _Exchange] = {}
         # The objects of the requests that the node may not have started yet.
         self._unstarted: set[str | None] = set()
         self._unbatched_places = asyncio.Semaphore(UNBATCHED_AT_ONCE)
 
     async def attempt(self, request: Request, wait_s: float) -> Answer:
-        timeout_ms = round(wait_s * 1000)
+        timeout_ms, request.url = round(wait_s * 1000), self._choose_url()
         if request.object is None or "%" in request.path:
             return await self._ask_alone(request, timeout_ms)
         due = self._loop.time() + wait_s + GRACE_S
@@ -120,7 +133,7 @@ class Link:
         target = f"{request.path}?{urlencode({**request.query, 'timeout_ms': timeout_ms})}"
         headers = {**request.headers} | ({} if request.key is None else {"Idempotency-Key": portable(request.key)})
         async with asyncio.timeout(timeout_ms / 1000 + GRACE_S):
-            with await self.pool.ask(request.method, target, headers, request.body) as response:
+            with await self._pool_of(request.url).ask(request.method, target, headers, request.body) as response:
                 return await answer_of(response)
 
     def _plan_flush(self) -> None:
@@ -135,23 +148,33 @@ class Link:
     def _flush(self) -> None:
         waiting, self._queue, self._next_flush = self._queue, [], None
         calls: list[_Call] = []
-        size = 0
+        size, url = 0, self._choose_url()
+        elsewhere = self._unanswered_elsewhere(url)
         for call in waiting:
             if call.answer.done():
                 continue
             weight = len(call.request.body or b"") + len(call.request.path) + len(call.request.key or "")
             if calls and (len(calls) == BATCH_CALLS or size + weight > BATCH_BYTES):
-                self._leave(calls)
+                self._leave(url, calls)
                 calls, size = [], 0
-            if call.request.object in self._unstarted:
+            if call.request.object in self._unstarted or call.request.object in elsewhere:
                 self._queue.append(call)
             else:
+                call.request.url = url
                 calls.append(call)
                 size += weight
         if calls:
-            self._leave(calls)
+            self._leave(url, calls)
+        if elsewhere and self._queue:
+            self._next_flush = self._loop.call_later(GAP_S, self._flush)
 
-    def _leave(self, calls: list[_Call]) -> None:
+    def _unanswered_elsewhere(self, url: str) -> set[str | None]:
+        """The objects of the calls that have lately left for other nodes, and have no answer yet."""
+        since = self._loop.time() - BATCH_HOLD_S
+        lately = [it for it in self._open.values() if it.url != url and it.left_at > since]
+        return {call.request.object for it in lately for call in it.calls if not call.answer.done()}
+
+    def _leave(self, url: str, calls: list[_Call]) -> None:
         objects = {call.request.object for call in calls}
         self._unstarted |= objects
         self._last_left_at = self._loop.time()
@@ -169,23 +192,23 @@ class Link:
                 for call in calls:
                     call.end(error)
             finally:
-                self._open.discard(task)
+                del self._open[task]
                 note_started()
 
         hold = self._loop.call_later(LONE_HOLD_S if len(calls) == 1 else BATCH_HOLD_S, note_started)
-        work = self._send_lone(calls[0]) if len(calls) == 1 else self._send_batch(calls, note_started)
+        work = self._send_lone(calls[0]) if len(calls) == 1 else self._send_batch(url, calls, note_started)
         task = self._loop.create_task(exchange(work))
-        self._open.add(task)
+        self._open[task] = _Exchange(url, self._last_left_at, calls)
 
     async def _send_lone(self, call: _Call) -> None:
         call.end(await self._ask_alone(call.request, call.timeout_ms))
 
-    async def _send_batch(self, calls: list[_Call], note_started: Callable[[], None]) -> None:
+    async def _send_batch(self, url: str, calls: list[_Call], note_started: Callable[[], None]) -> None:
         if self._loop.time() < self._unbatched_until:
             raise _NoBatchesError
         timeout_ms, body = max(call.timeout_ms for call in calls), b"".join([call.line() for call in calls])
         async with asyncio.timeout(timeout_ms / 1000 + GRACE_S):
-            with await self.pool.ask("POST", f"/v1/batch?timeout_ms={timeout_ms}", {}, body) as response:
+            with await self._pool_of(url).ask("POST", f"/v1/batch?timeout_ms={timeout_ms}", {}, body) as response:
                 if 400 <= response.status < 500 and response.status not in (401, 408, 429):
                     self._unbatched_until = self._loop.time() + UNBATCHED_S
                     raise _NoBatchesError

@@ -74,7 +74,7 @@ class Stream:
         method = "GET" if self._body is None else "POST"
         headers = {"Last-Event-ID": self._last_id} if self._has_served else {}
         async with asyncio.timeout(min(FIRST_ATTEMPT_S, share_s)):
-            pool, resumes = self._transport.link(self._url).pool, self._path.startswith("/v1/regions/")
+            pool, resumes = self._transport.pool(self._url), self._path.startswith("/v1/regions/")
             plain = f"{self._path}?items=changed"
             path = f"{plain}&state=changed{'&after=start' if resumes else ''}"
             while (response := await pool.ask(method, path, headers, self._body)).status != 200:

@@ -43,7 +43,9 @@ class _OnLoop:
 
     def __init__(self) -> None:
         self.loop = asyncio.get_running_loop()
-        self.links: dict[str, Link] = {}
+        self.pools: dict[str, Pool] = {}
+        # First attempts share the link under None, which keeps their order whichever node is preferred.
+        self.links: dict[str | None, Link] = {}
         self.token_tests = Preparations[LanternfallError | None]()
         self.readings = Preparations[None]()
         self.learning: asyncio.Task[None] | None = None
@@ -51,8 +53,8 @@ class _OnLoop:
     def close(self) -> None:
         if self.learning:
             self.learning.cancel()
-        for link in self.links.values():
-            link.pool.close()
+        for pool in self.pools.values():
+            pool.close()
 
 
 class Transport:
@@ -77,11 +79,11 @@ class Transport:
             self._on_loop = _OnLoop()
         return self._on_loop
 
-    def link(self, url: str) -> Link:
-        links = self._own().links
-        if url not in links:
-            links[url] = Link(Pool(url, self.trust, self._headers))
-        return links[url]
+    def pool(self, url: str) -> Pool:
+        pools = self._own().pools
+        if url not in pools:
+            pools[url] = Pool(url, self.trust, self._headers)
+        return pools[url]
 
     def close_soon(self) -> None:
         """Closes the idle connections. Any thread may call it."""
@@ -185,7 +187,8 @@ class Transport:
         await readings.join(region, read)
 
     async def request(self, request: Request, timeout_s: float) -> Any:
-        deadline, key, url = time.monotonic() + timeout_s, request.key, self.nodes.preferred
+        deadline, key, request.url = time.monotonic() + timeout_s, request.key, self.nodes.preferred
+        next_url: str | None = None
         attempt_s, pause_s = FIRST_ATTEMPT_S, PAUSE_S_MIN
         stale_reads = strangers = 0
         untrusted: set[str] = set()
@@ -193,16 +196,17 @@ class Transport:
             sent_at = time.monotonic()
             wait_s = max(0.001, min(attempt_s, deadline - sent_at, ATTEMPT_S_MAX))
             try:
-                answer = await self._attempt(url, request, wait_s)
+                answer = await self._attempt(next_url, request, wait_s)
             except ssl.SSLCertVerificationError as error:
-                untrusted.add(url)
+                untrusted.add(request.url)
                 if untrusted.issuperset(self.nodes.urls) and key not in self._doubts:
                     raise
-                failure: LanternfallError = UnsentError("refused", f"cannot trust {url}: {error}", key)
+                failure: LanternfallError = UnsentError("refused", f"cannot trust {request.url}: {error}", key)
             except NotSentError as error:
-                failure = UnsentError("refused", f"nothing listens at {url}: {error}", key)
+                failure = UnsentError("refused", f"nothing listens at {request.url}: {error}", key)
             except BREAKS as error:
-                failure = LanternfallError("timeout", f"no answer from {url}: {str(error) or 'timed out'}", key)
+                why = str(error) or "timed out"
+                failure = LanternfallError("timeout", f"no answer from {request.url}: {why}", key)
             else:
                 if answer.status < 300 and answer.body is not None:
                     self.note_served()
@@ -217,7 +221,8 @@ class Transport:
                 self._token_trusted_until = 0.0
             stale_reads += failure.code == "stale" and key is None and time.monotonic() - sent_at < wait_s / 2
             strangers += isinstance(failure, UnknownTokenError)
-            url, count = self.nodes.move_on_from(url), len(self.nodes.urls)
+            next_url = request.url = self.nodes.move_on_from(request.url)
+            count = len(self.nodes.urls)
             if isinstance(failure, UnknownTokenError):
                 is_hopeless = strangers >= min(STRANGERS_MAX, count)
             else:
@@ -236,8 +241,12 @@ class Transport:
         with suppress(LanternfallError, *BREAKS):
             self.nodes.learn(await self.request(Request("GET", "/v1/nodes", is_fleeting=True), FIRST_ATTEMPT_S))
 
-    async def _attempt(self, url: str, request: Request, wait_s: float) -> Answer:
-        return await self.link(url).attempt(request, wait_s)
+    async def _attempt(self, url: str | None, request: Request, wait_s: float) -> Answer:
+        """A first attempt has no `url`, and goes to the node that is preferred when it leaves."""
+        links = self._own().links
+        if url not in links:
+            links[url] = Link(lambda: url or self.nodes.preferred, self.pool)
+        return await links[url].attempt(request, wait_s)
 
     async def _pause(self, seconds: float) -> None:
         await asyncio.sleep(seconds)

@@ -1,7 +1,10 @@
-// Makes attempts at one node. Calls that overlap share a request to `/v1/batch`, and a lone one takes its own route.
+// Makes attempts. Calls that overlap share a request to `/v1/batch`, and a lone one takes its own route.
 //
 // A node starts a batch's calls in order before it answers with the head. So a call waits for the head of an earlier
-// request for its object, and for no other. Nothing is sent again here: each call's own loop does that, under its own key.
+// request for its object, and for no other. A call that leaves for another node waits for the earlier calls' answers,
+// since those may still be on their way from the first node to the owner.
+//
+// Nothing is sent again here: each call's own loop does that, under its own key.
 
 import { invalid } from "./errors.js";
 import { type Exchange, type Incoming, NotSent } from "./exchange.js";
@@ -35,6 +38,9 @@ export interface Request {
   object?: string;
 }
 
+/** The link writes here to which node the latest attempt has gone. */
+export type Sent = Request & { node: string };
+
 /** The body is undefined if it is not JSON, as a proxy's own is not. */
 export interface Answer {
   status: number;
@@ -45,7 +51,7 @@ export interface Answer {
 export type Attempt = Answer | { silence: unknown };
 
 interface Call {
-  request: Request;
+  request: Sent;
   timeoutMs: number;
   hasEnded: boolean;
   end: (attempt: Attempt) => void;
@@ -79,22 +85,24 @@ function lineOf({ request: { method, path, query, key, body = "null" }, timeoutM
   return `${head.slice(0, -1)},"body":${body}}\n`;
 }
 
+/** A queue of attempts. Each goes to the node that `chooseNode` names when the attempt leaves. */
 export class Link {
   private queue: Call[] = [];
   private nextFlush?: "at once" | ReturnType<typeof setTimeout>;
   private lastLeftAt = 0;
   private unbatchedUntil = 0;
-  private openRequests = 0;
+  private readonly open = new Set<{ node: string; leftAt: number; calls: Call[] }>();
   /** The objects of the requests that the node may not have started yet. */
   private readonly unstarted = new Set<string | undefined>();
 
   constructor(
-    private readonly url: string,
+    private readonly chooseNode: () => string,
     private readonly headers: Record<string, string>,
     private readonly exchange: Exchange,
   ) {}
 
-  attempt(request: Request, timeoutMs: number): Promise<Attempt> {
+  attempt(request: Sent, timeoutMs: number): Promise<Attempt> {
+    request.node = this.chooseNode();
     if (request.object === undefined || request.path.includes("%") || performance.now() < this.unbatchedUntil) {
       return this.askAlone(request, timeoutMs);
     }
@@ -112,14 +120,14 @@ export class Link {
   }
 
   /** `read` gets the answer once its head has come, and has the rest of the time. */
-  private async ask<T>(request: Request, timeoutMs: number, read: (answer: Incoming) => Promise<T>): Promise<T> {
+  private async ask<T>(request: Sent, timeoutMs: number, read: (answer: Incoming) => Promise<T>): Promise<T> {
     const { method, path, query, body, key } = request;
     const headers = { ...this.headers, ...request.headers };
     if (key !== undefined) headers["Idempotency-Key"] = await keyHeader(key);
     const stop = new AbortController();
     const timer = setTimeout(() => stop.abort(), timeoutMs + GRACE_MS);
     try {
-      const url = this.url + target(path, { ...query, timeout_ms: timeoutMs });
+      const url = request.node + target(path, { ...query, timeout_ms: timeoutMs });
       return await read(await this.exchange(url, { method, headers, body, signal: stop.signal }));
     } catch (error) {
       stop.abort();
@@ -129,14 +137,14 @@ export class Link {
     }
   }
 
-  private askAlone(request: Request, timeoutMs: number): Promise<Attempt> {
+  private askAlone(request: Sent, timeoutMs: number): Promise<Attempt> {
     return this.ask(request, timeoutMs, answerOf).catch((silence) => ({ silence }));
   }
 
   private planFlush(): void {
-    if (this.queue.length === 0 || this.nextFlush === "at once" || (this.nextFlush && this.openRequests > 0)) return;
+    if (this.queue.length === 0 || this.nextFlush === "at once" || (this.nextFlush && this.open.size > 0)) return;
     clearTimeout(this.nextFlush);
-    const earlyMs = this.openRequests > 0 ? this.lastLeftAt + GAP_MS - performance.now() : 0;
+    const earlyMs = this.open.size > 0 ? this.lastLeftAt + GAP_MS - performance.now() : 0;
     this.nextFlush = earlyMs > 0 ? setTimeout(() => this.flush(), Math.ceil(earlyMs)) : "at once";
     if (this.nextFlush === "at once") queueMicrotask(() => this.flush());
   }
@@ -145,24 +153,35 @@ export class Link {
     const waiting = this.queue.filter((call) => !call.hasEnded);
     [this.queue, this.nextFlush] = [[], undefined];
     let [calls, size]: [Call[], number] = [[], 0];
+    const node = this.chooseNode();
+    const elsewhere = this.unansweredElsewhere(node);
     for (const call of waiting) {
       const { path, body = "", key = "", object } = call.request;
       const weight = path.length + body.length + key.length;
       if (calls.length === BATCH_CALLS || (calls.length > 0 && size + weight > BATCH_CHARACTERS)) {
-        void this.leave(calls);
+        void this.leave(node, calls);
         [calls, size] = [[], 0];
       }
-      if (this.unstarted.has(object)) {
+      if (this.unstarted.has(object) || elsewhere.has(object)) {
         this.queue.push(call);
       } else {
+        call.request.node = node;
         calls.push(call);
         size += weight;
       }
     }
-    if (calls.length > 0) void this.leave(calls);
+    if (calls.length > 0) void this.leave(node, calls);
+    if (elsewhere.size > 0 && this.queue.length > 0) this.nextFlush ??= setTimeout(() => this.flush(), GAP_MS);
   }
 
-  private async leave(calls: Call[]): Promise<void> {
+  /** The objects of the calls that have lately left for other nodes, and have no answer yet. */
+  private unansweredElsewhere(node: string): Set<string | undefined> {
+    const since = performance.now() - BATCH_HOLD_MS;
+    const calls = [...this.open].filter((it) => it.node !== node && it.leftAt > since).flatMap((it) => it.calls);
+    return new Set(calls.filter((call) => !call.hasEnded).map(({ request }) => request.object));
+  }
+
+  private async leave(node: string, calls: Call[]): Promise<void> {
     const objects = new Set(calls.map(({ request }) => request.object));
     const noteStarted = (): void => {
       clearTimeout(hold);
@@ -173,10 +192,11 @@ export class Link {
     const hold = setTimeout(noteStarted, calls.length === 1 ? LONE_HOLD_MS : BATCH_HOLD_MS);
     for (const object of objects) this.unstarted.add(object);
     this.lastLeftAt = performance.now();
-    this.openRequests += 1;
+    const exchange = { node, leftAt: this.lastLeftAt, calls };
+    this.open.add(exchange);
     const [{ request, timeoutMs }] = calls;
     const forTheRest = await (calls.length === 1 ? this.askAlone(request, timeoutMs) : this.askAll(calls, noteStarted));
-    this.openRequests -= 1;
+    this.open.delete(exchange);
     noteStarted();
     for (const call of calls) {
       if (call.hasEnded) continue;
@@ -188,7 +208,7 @@ export class Link {
   /** Ends each call as its line comes, and returns what holds for those that have had none. */
   private async askAll(calls: Call[], noteStarted: () => void): Promise<Attempt | "unbatched"> {
     if (performance.now() < this.unbatchedUntil) return "unbatched";
-    const batch = { method: "POST", path: "/v1/batch", body: calls.map(lineOf).join("") };
+    const batch = { node: calls[0].request.node, method: "POST", path: "/v1/batch", body: calls.map(lineOf).join("") };
     return this.ask(batch, Math.max(...calls.map(({ timeoutMs }) => timeoutMs)), async (answer) => {
       if (answer.status !== 200) {
         const refusal = await answerOf(answer);

@@ -55,7 +55,8 @@ class FromStranger extends LanternfallError {}
 export class Transport {
   readonly clocks = new Clocks();
   private readonly headers: Record<string, string>;
-  private readonly links = new Map<string, Link>();
+  /** First attempts share the link under `undefined`, which keeps their order whichever node is preferred. */
+  private readonly links = new Map<string | undefined, Link>();
   /** The keys of changes that may have applied, or may yet. The oldest is forgotten first. */
   private readonly doubts = new Set<string>();
   /** Clients that fail together come back apart. One client's calls come back together, and so in their order. */
@@ -144,21 +145,22 @@ export class Transport {
   async request<Answer>(request: Request, timeoutMs: number): Promise<Answer> {
     const [{ key }, { nodes }, deadline] = [request, this, performance.now() + timeoutMs];
     let [staleReads, strangers, attemptMs, pauseMs] = [0, 0, FIRST_ATTEMPT_MS, PAUSE_MS_MIN];
-    for (let node = nodes.preferred; ;) {
+    const sent = { ...request, node: nodes.preferred };
+    for (let next: string | undefined; ;) {
       const sentAt = performance.now();
       const waitMs = Math.max(1, Math.round(Math.min(attemptMs, deadline - sentAt, ATTEMPT_MS_MAX)));
-      const attempt = await this.linkTo(node).attempt(request, waitMs);
+      const attempt = await this.linkTo(next).attempt(sent, waitMs);
       if ("status" in attempt && attempt.status < 300 && attempt.body !== undefined) {
         this.noteServed();
         return attempt.body as Answer;
       }
 
-      const refusal = refusalIn(node, attempt);
+      const refusal = refusalIn(sent.node, attempt);
       const [{ code }, told] = [refusal.error, this.judge(refusal, key)];
       if (refusal.final) throw told;
       if (code === "denied") this.tokenTrustedUntil = 0;
       if (code === "timeout") attemptMs *= 1.5;
-      node = nodes.moveOnFrom(node);
+      next = nodes.moveOnFrom(sent.node);
       if (code === "stale" && key === undefined && performance.now() - sentAt < waitMs / 2) staleReads += 1;
       const isHopeless = isFromStranger(refusal)
         ? (strangers += 1) >= Math.min(STRANGERS_MAX, nodes.urls.length)
@@ -263,8 +265,8 @@ export class Transport {
     return this.request(request, Math.min(FIRST_ATTEMPT_MS, this.timeoutMs / 4));
   }
 
-  private linkTo(node: string): Link {
-    const link = this.links.get(node) ?? new Link(node, this.headers, this.exchange);
+  private linkTo(node?: string): Link {
+    const link = this.links.get(node) ?? new Link(() => node ?? this.nodes.preferred, this.headers, this.exchange);
     this.links.set(node, link);
     return link;
   }
