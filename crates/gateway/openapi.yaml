@@ -1117,6 +1117,7 @@ paths:
                         items: { type: integer }
                       shards_max: { type: integer }
                       moves: { type: array, description: Newest first., items: { $ref: "#/components/schemas/Move" } }
+                      failovers: { type: array, description: The same for takeovers alone., items: { $ref: "#/components/schemas/Move" } }
                   map_version: { type: integer }
         default: { $ref: "#/components/responses/Error" }
   /v1/cluster/shards:

@@ -24,6 +24,10 @@ const RETRY_MS = 2000;
 const RESEND_MINUTES = 2;
 const TRIES = 3;
 const HIDDEN_MS = 250;
+/** What a node takes in one request. */
+const BODY_BYTES = 1 << 20;
+/** More than any name, id or key has. */
+const NAME_LETTERS = 1000;
 /** Goes beside the answer to a resend, since the change may be long past. */
 export const EARLIER = "This answers the earlier try, whose outcome was not known. To make a new request, do it again.";
 
@@ -76,6 +80,9 @@ export const hasCode = (error, ...codes) => error instanceof ApiError && codes.i
  */
 export const isId = (id) => id.length <= 128 && /^(?!\.\.?$)[\w.-]+(:[\w.-]+(~[\w.-]+)?)?$/.test(id);
 
+/** @param {string} code @param {string} why */
+const unsent = (code, why) => new ApiError({ code, message: `${why}, so nothing was sent` });
+
 /**
  * A template tag that keeps each value inside its own part of the URL.
  * @param {TemplateStringsArray} parts
@@ -85,6 +92,12 @@ export function url(parts, ...values) {
   if (values.some((value) => typeof value !== "string" && typeof value !== "number")) {
     throw new ApiError({ code: "invalid", message: "an id or name is missing" });
   }
+  values.map(String).forEach((value, at) => {
+    const isStep = parts[0].startsWith("/") && !parts.slice(0, at + 1).some((part) => part.includes("?"));
+    // A browser would take these for steps of the path, and ask for something else.
+    if (isStep && /^\.{0,2}$/.test(value)) throw unsent("invalid", `"${value}" cannot be a name or an id`);
+    if (value.length > NAME_LETTERS) throw unsent("limit", `no name or id has ${value.length} letters`);
+  });
   return String.raw(parts, ...values.map(encodeURIComponent));
 }
 
@@ -108,9 +121,10 @@ export async function request(path, options) {
     headers: { ...options.headers, Authorization: `Bearer ${shown}` },
   }).catch((cause) => Promise.reject(new Error("The node did not answer", { cause })));
   if (response.ok) return response;
-  if (response.status === 401 && shown === token()) dispatchEvent(new Event("token-refused"));
-  const refusal = await response.json();
+  const refusal = await response.json().catch(() => null);
+  if (!refusal?.error) throw new Error(`Something that is not a node answered with HTTP ${response.status}`);
   const error = new ApiError(refusal.error);
+  if (response.status === 401 && shown === token()) dispatchEvent(new CustomEvent("token-refused", { detail: error }));
   error.isFinal = refusal.final === true;
   if (error.cause === "cut_off") dispatchEvent(new Event("node-cut-off"));
   throw error;
@@ -129,7 +143,12 @@ export async function get(path) {
 }
 
 /** @param {object | string} [body] */
-const textOf = (body) => (typeof body === "object" ? JSON.stringify(body) : body);
+function textOf(body) {
+  const text = typeof body === "object" ? JSON.stringify(body) : body;
+  const { size } = new Blob([text ?? ""]);
+  if (size > BODY_BYTES) throw unsent("limit", `that is ${Math.ceil(size / 1024)} KiB, and a request can have 1 MiB`);
+  return text;
+}
 
 /**
  * @param {string} method
@@ -198,7 +217,11 @@ export async function change(method, path, body, { subject, basis, insists } = {
   const key = isEarlier ? earlier.key : randomId();
   const forget = () => sessionStorage.removeItem(slot);
   const attempt = () => {
-    sessionStorage.setItem(slot, JSON.stringify({ wanted, key, basis, until: lastResendAt() }));
+    try {
+      sessionStorage.setItem(slot, JSON.stringify({ wanted, key, basis, until: lastResendAt() }));
+    } catch {
+      throw unsent("limit", "this tab has no room to remember the request's key");
+    }
     return send(method, path, textOf(body), key);
   };
   const outcome = await insist(insists ? TRIES : 1, attempt).catch((error) => {
@@ -244,7 +267,7 @@ export function receiveUnsettled() {
  */
 export async function act(method, path, body) {
   const key = randomId();
-  const outcome = await insist(TRIES, () => send(method, path, body, key));
+  const outcome = await insist(TRIES, () => send(method, path, textOf(body), key));
   if ("doubt" in outcome) throw new ApiError({ code: "timeout", message: `${outcome.doubt}. It may still apply.` });
   return outcome.answer;
 }

@@ -3,11 +3,11 @@
 
 import { get, holder, repeat } from "./api.js";
 import { contact } from "./contact.js";
-import { card, clock, count, fill, h, input, note, problem, svg, table } from "./dom.js";
+import { card, clock, count, h, input, note, problem, refill, svg, table } from "./dom.js";
 
 /**
  * What a node reports. Counts are totals since it started, and a node that is down has none.
- * @typedef {{ id: number, up: boolean, ready?: boolean, waiting?: number, isOld?: boolean, last_takeover_unix_ms?: number | null, http: string, zone: string, build?: { version: string, commit: string } } & Partial<Record<Figure, number>>} Report
+ * @typedef {{ id: number, up: boolean, ready?: boolean, waiting?: number, isOld?: boolean, http: string, zone: string, build?: { version: string, commit: string } } & Partial<Record<Figure, number>>} Report
  * @typedef {"owned" | "objects" | "requests" | "handlers_run" | "takeovers" | "replica_hits" | "replica_misses" | "cpu_s" | "memory_bytes" | "p50_ms" | "p99_ms"} Figure
  * @typedef {Report & Partial<Record<"requestRate" | "handlerRate" | "cpuPercent" | "memoryMb", number>>} NodeRow
  */
@@ -15,7 +15,7 @@ import { card, clock, count, fill, h, input, note, problem, svg, table } from ".
 /**
  * @typedef {{ region: string, shard: number, node: number, amount: number }} RegionLoad
  * @typedef {{ unix_ms: number, step: string, why: string }} Move
- * @typedef {{ hot_regions: RegionLoad[], large_regions: RegionLoad[], nodes_at_bound: number[], shards_max: number, moves: Move[] }} Placement
+ * @typedef {{ hot_regions: RegionLoad[], large_regions: RegionLoad[], nodes_at_bound: number[], shards_max: number, moves: Move[], failovers?: Move[] }} Placement
  */
 
 const TABLE_ROWS = 50;
@@ -24,7 +24,7 @@ const EVENT_LINES = 50;
 const LISTED_SHARDS = 40;
 const LISTED_LIMITS = 5;
 
-/** @typedef {Exclude<keyof NodeRow, "up" | "ready" | "isOld" | "last_takeover_unix_ms" | "http" | "zone" | "build">} Column */
+/** @typedef {Exclude<keyof NodeRow, "up" | "ready" | "isOld" | "http" | "zone" | "build">} Column */
 
 /** @type {[string, Column][]} */
 const COLUMNS = [
@@ -88,18 +88,12 @@ function describeWaiting(waiting, shards) {
 /**
  * @param {Report} now
  * @param {Report | undefined} before
- * @returns {Generator<[unixMs: number, tone: string, tag: string, text: string]>}
+ * @returns {Move[]}
  */
-function* changes(now, before) {
-  if (before && now.up !== before.up) {
-    yield now.up ? [Date.now(), "good", "up", "answers again"] : [Date.now(), "bad", "down", "stopped answering"];
-  }
-  const takenAt = now.last_takeover_unix_ms;
-  if (!takenAt || takenAt === before?.last_takeover_unix_ms) return;
-  const taken = (now.takeovers ?? NaN) - (before?.takeovers ?? NaN);
-  yield taken > 0
-    ? [takenAt, "warn", "failover", `took over ${taken} ${taken === 1 ? "shard" : "shards"}`]
-    : [takenAt, "", "owner", "last became a shard's owner"];
+function changes(now, before) {
+  if (!before || now.up === before.up) return [];
+  const [step, what] = now.up ? ["up", "answers again"] : ["down", "stopped answering"];
+  return [{ unix_ms: Date.now(), step, why: `node ${now.id} ${what}` }];
 }
 
 /**
@@ -124,8 +118,8 @@ function describeLimits({ hot_regions, large_regions, nodes_at_bound, shards_max
 
 /** @param {Move} move */
 function moveLine({ unix_ms, step, why }) {
-  const mark = h("span", { class: step === "takeover" ? "tag warn" : "tag" }, step);
-  return h("li", {}, h("time", {}, clock(unix_ms)), mark, why);
+  const parts = [h("time", {}, clock(unix_ms)), h("span", { class: `tag ${step}` }, step), h("span", {}, why)];
+  return h("li", { "data-key": `${unix_ms} ${why}` }, ...parts);
 }
 
 /**
@@ -168,8 +162,10 @@ export function clusterPage(signal) {
   ];
   const [rows, events] = [h("div"), h("ol", { class: "feed log" })];
   const moves = h("ol", { class: "feed log" });
-  /** Newest first. @type {{ unixMs: number, line: Element }[]} */
-  let happenings = [];
+  /** What this page has seen happen, newest first. @type {Move[]} */
+  let noticed = [];
+  /** What the nodes remember. @type {Move[]} */
+  let failovers = [];
   const filter = input("Filter nodes", "id, zone or address", { input: showRows });
 
   /** @param {Column} key */
@@ -197,7 +193,7 @@ export function clusterPage(signal) {
      */
     const rateTile = (title, key) =>
       all.some((node) => node[key] !== undefined) ? tile(title, count(total(key)), total(key)) : tile(title, "–");
-    fill(
+    refill(
       tiles,
       tile("Nodes up", `${contact.isLost ? "?" : count(up)} of ${count(all.length)}`, up),
       tile("Objects and scripts", count(total("objects")), total("objects")),
@@ -209,13 +205,16 @@ export function clusterPage(signal) {
   }
 
   function showMap() {
-    const squares = [...nodes.values()].map((node) => {
+    const all = [...nodes.values()];
+    const squares = all.map((node) => {
       const title = `node ${node.id}: ${health(node)}, ${count(node.cpuPercent ?? 0)}% CPU`;
-      const square = h("i", { class: health(node), title, "data-node": node.id }, nodes.size <= 64 && String(node.id));
-      square.style.setProperty("--load", `${Math.min(100, node.cpuPercent ?? 0)}%`);
-      return square;
+      return h("i", { class: health(node), title, "data-node": node.id }, nodes.size <= 64 && String(node.id));
     });
-    fill(map, ...squares).classList.toggle("dense", nodes.size > 64);
+    refill(map, ...squares);
+    map
+      .querySelectorAll("i")
+      .forEach(({ style }, at) => style.setProperty("--load", `${Math.min(100, all[at].cpuPercent ?? 0)}%`));
+    map.classList.toggle("dense", nodes.size > 64);
   }
 
   function showRows() {
@@ -226,7 +225,6 @@ export function clusterPage(signal) {
     /** @param {NodeRow} node */
     const rank = (node) => (order === "id" ? node.id : -(node[order] ?? 0));
     const found = [...nodes.values()].filter(matches).sort((a, b) => Number(a.up) - Number(b.up) || rank(a) - rank(b));
-    const focused = rows.querySelector(".sort:focus")?.textContent;
     /** @param {[string, Column]} column */
     function heading([title, key]) {
       const click = () => ((order = key), showRows());
@@ -244,20 +242,13 @@ export function clusterPage(signal) {
     const rest =
       found.length > TABLE_ROWS &&
       note(`The first ${TABLE_ROWS} of ${count(found.length)}. Sort or filter for others.`);
-    fill(rows, table([byId, "State", "Address", ...byFigure], cells, "No node matches."), rest);
-    [byId, ...byFigure].find((button) => button.textContent === focused)?.focus({ preventScroll: true });
+    refill(rows, table([byId, "State", "Address", ...byFigure], cells, "No node matches."), rest);
   }
 
   /** @param {NodeRow[]} reports */
   function showReports(reports) {
-    const news = reports.flatMap((node) =>
-      [...changes(node, nodes.get(node.id))].map(([unixMs, tone, tag, text]) => {
-        const mark = h("span", { class: `tag ${tone}` }, tag);
-        return { unixMs, line: h("li", {}, h("time", {}, clock(unixMs)), mark, `node ${node.id} ${text}`) };
-      }),
-    );
-    happenings = [...news, ...happenings].sort((a, b) => b.unixMs - a.unixMs).slice(0, EVENT_LINES);
-    if (news.length > 0) fill(events, ...happenings.map(({ line }) => line));
+    noticed = [...reports.flatMap((node) => changes(node, nodes.get(node.id))), ...noticed].slice(0, EVENT_LINES);
+    refill(events, ...[...noticed, ...failovers].sort((a, b) => b.unix_ms - a.unix_ms).map(moveLine));
     nodes = new Map(reports.map((node) => [node.id, node]));
     showTiles();
     showMap();
@@ -275,8 +266,9 @@ export function clusterPage(signal) {
     /** @type {{ nodes: Report[], shards: number, waiting: { shard: number, down: number[] }[], placement?: Placement }} */
     const { nodes: reports, shards, waiting, placement } = await get("/v1/cluster");
     const limits = placement ? describeLimits(placement) : [];
-    fill(banner, waiting.length > 0 && describeWaiting(waiting, shards), ...limits, describeBuilds(reports));
-    fill(moves, ...(placement?.moves ?? []).map(moveLine));
+    refill(banner, waiting.length > 0 && describeWaiting(waiting, shards), ...limits, describeBuilds(reports));
+    refill(moves, ...(placement?.moves ?? []).map(moveLine));
+    failovers = placement?.failovers ?? [];
     const seconds = (performance.now() - fetchedAt) / 1000;
     fetchedAt = performance.now();
     showReports(reports.map((node) => withRates(node, nodes.get(node.id), seconds)));
@@ -288,9 +280,9 @@ export function clusterPage(signal) {
     filter.value = /** @type {HTMLElement} */ (target).dataset.node ?? "";
     showRows();
   });
-  void repeat(signal, refresh, (error) => fill(banner, !contact.isLost && problem(error)));
+  void repeat(signal, refresh, (error) => refill(banner, !contact.isLost && problem(error)));
   const middle = [card("Load", note("brighter is more CPU, red is down"), map), card("Failovers", null, events)];
   const lower = [card("Nodes", filter, rows), card("Why shards moved", null, moves)];
-  const content = [tiles, h("div", { class: "columns wide-left" }, ...middle), ...lower];
+  const content = [tiles, h("div", { class: "columns halves" }, ...middle), ...lower];
   return h("div", {}, banner, h("div", { class: "stack" }, ...content));
 }

@@ -1,47 +1,19 @@
 // An operator's page for suspending and resuming creators, and for finding and evicting their objects.
 
-import { change, EARLIER, get, hasCode, holder, repeat, sleep, url } from "./api.js";
-import { card, fill, form, h, input, note, objectLink, problem, table } from "./dom.js";
+import { change, EARLIER, get, hasCode, holder, repeat, url } from "./api.js";
+import { card, form, h, input, note, objectLink, problem, refill, table } from "./dom.js";
+import { checkCreator } from "./names.js";
 
-/** @import { Holder } from "./api.js" */
-
-const SEARCH_MS = 3000;
 const REFRESH_MS = 2000;
 const SHOWN_OBJECTS = 1000;
 const EVICTED_AT_ONCE = 50;
-
-/**
- * Whether any page of a listing passes `test`.
- * @param {string} path
- * @param {(page: any) => boolean} test
- */
-async function isListed(path, test) {
-  let page = await get(path);
-  while (!test(page) && page.next !== null) page = await get(path + url`?after=${page.next}`);
-  return test(page);
-}
-
-/**
- * Whether the name has a token, an object or a suspension. Null if that is not known in time, since a suspension must
- * not wait for a shard that is down.
- * @param {string} name
- */
-function isCreator(name) {
-  const holds = (/** @type {Holder} */ token) => token.role === "creator" && token.name === name;
-  const search = async () =>
-    (await isListed("/v1/creators", (page) => page.suspended.includes(name))) ||
-    (await isListed("/v1/tokens", (page) => page.tokens.some(holds))) ||
-    (await isListed(url`/v1/creators/${name}/objects`, (page) => page.ids.length > 0));
-  return Promise.race([search().catch(() => null), sleep(SEARCH_MS).then(() => null)]);
-}
 
 /**
  * @param {string} name
  * @param {boolean} suspended
  */
 async function setSuspended(name, suspended) {
-  const isKnown = await isCreator(name);
-  if (isKnown === false) throw new Error(`No creator named ${name} has a token, an object or a suspension.`);
+  const isKnown = await checkCreator(name);
   const doubt = !isKnown && "No token or object of that name was found in time, so check it. ";
   const { isEarlier } = await change("PUT", url`/v1/creators/${name}`, { suspended }, { subject: `creator ${name}` });
   return note(`${name} is ${suspended ? "suspended" : "resumed"}. `, doubt, isEarlier && EARLIER);
@@ -59,6 +31,7 @@ async function listObjects(name) {
     ids.push(...page.ids);
     after = page.next;
   }
+  if (ids.length === 0) await checkCreator(name);
   const rows = ids.slice(0, SHOWN_OBJECTS).map((id) => [objectLink(id)]);
   const rest = ids.length > SHOWN_OBJECTS && note(`For the rest, run lanternfall creator objects ${name}.`);
   return h("div", {}, table(["Object"], rows, `${name} has no objects.`), rest);
@@ -92,6 +65,7 @@ async function evict(region, creator, to) {
     if (ids.length < EVICTED_AT_ONCE) break;
     after = ids[ids.length - 1];
   }
+  if (evicted + left === 0) await checkCreator(creator);
   const advice = left > 0 && `${left} could not be evicted. Suspend the creator, and try again.`;
   return note(`Evicted ${evicted} objects of ${creator} from ${region}. `, advice);
 }
@@ -125,11 +99,11 @@ export function creatorsPage(signal) {
     const { suspended, next } = await get("/v1/creators");
     const rows = suspended.map((name) => [name]);
     const rest = next !== null && note("For the rest, run lanternfall creator suspended.");
-    fill(list, table(["Suspended"], rows, "No creator is suspended."), rest);
+    refill(list, table(["Suspended"], rows, "No creator is suspended."), rest);
     return REFRESH_MS;
   }
 
-  void repeat(signal, refresh, (error) => fill(list, problem(error)));
+  void repeat(signal, refresh, (error) => refill(list, problem(error)));
   const orders = [
     nameForm("Suspend", (name) => setSuspended(name, true)),
     nameForm("Resume", (name) => setSuspended(name, false)),

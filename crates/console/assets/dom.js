@@ -45,9 +45,56 @@ export function svg(tag, attributes = {}, ...children) {
  * @param {Child[]} children
  */
 export function fill(element, ...children) {
-  const shown = children.filter((child) => child !== null && child !== false);
-  element.replaceChildren(...shown.map((child) => (typeof child === "number" ? count(child) : child)));
+  element.replaceChildren(...nodesOf(children));
   return element;
+}
+
+/** @param {Child[]} children */
+function nodesOf(children) {
+  const shown = children.filter((child) => child !== null && child !== false);
+  return shown.map((it) => (it instanceof Node ? it : new Text(typeof it === "number" ? count(it) : it)));
+}
+
+/**
+ * Fills a live panel. It changes only what differs, so scroll positions, the focus, a selection and a click under way
+ * all last. An element stays if it has the same tag and `data-key`, and it keeps its first listeners.
+ * @param {Element} element
+ * @param {Child[]} children
+ */
+export function refill(element, ...children) {
+  /** @param {Node} node */
+  const keyOf = (node) => `${node.nodeName} ${node instanceof Element ? node.getAttribute("data-key") : ""}`;
+  /** @type {Map<string, Node[]>} */
+  const spare = new Map();
+  for (const old of element.childNodes) spare.set(keyOf(old), [...(spare.get(keyOf(old)) ?? []), old]);
+  const nodes = nodesOf(children).map((wanted) => update(spare.get(keyOf(wanted))?.shift() ?? wanted, wanted));
+  for (const old of [...spare.values()].flat()) element.removeChild(old);
+  let next = element.firstChild;
+  for (const node of nodes) {
+    // A node that moves loses the focus, so those that are in its way move instead.
+    while (next && next !== node && node.contains(document.activeElement)) {
+      next = next.nextSibling;
+      next?.previousSibling?.remove();
+    }
+    if (node === next) next = node.nextSibling;
+    else element.insertBefore(node, next);
+  }
+}
+
+/**
+ * @param {Node} old
+ * @param {Node} wanted
+ */
+function update(old, wanted) {
+  if (old.isEqualNode(wanted)) return old;
+  if (old instanceof Element && wanted instanceof Element) {
+    for (const name of old.getAttributeNames()) if (!wanted.hasAttribute(name)) old.removeAttribute(name);
+    for (const { name, value } of wanted.attributes) old.setAttribute(name, value);
+    refill(old, ...wanted.childNodes);
+  } else {
+    old.nodeValue = wanted.nodeValue;
+  }
+  return old;
 }
 
 /**
@@ -68,6 +115,7 @@ export function table(headings, rows, ifEmpty) {
   if (rows.length === 0) return note(ifEmpty);
   const head = h("tr", {}, ...headings.map((heading) => h("th", {}, heading)));
   const body = rows.map((row) => h("tr", {}, ...row.map((cell) => h("td", {}, cell))));
+  for (const row of body) row.dataset.key = row.cells[0].textContent ?? "";
   return h("div", { class: "scroll" }, h("table", {}, h("thead", {}, head), h("tbody", {}, ...body)));
 }
 
@@ -115,6 +163,8 @@ export function form(submit, ...children) {
     return whileBusy(buttons, async () => {
       fill(outcome, note("Waiting for the answer…"));
       try {
+        const blank = children.find((it) => it instanceof HTMLInputElement && it.required && !it.value.trim());
+        if (blank instanceof Element) throw new Error(`${blank.ariaLabel} is only spaces.`);
         fill(outcome, await submit());
       } catch (error) {
         fill(outcome, problem(error));

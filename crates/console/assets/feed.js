@@ -1,7 +1,7 @@
 // The newest of a creator's kept emits. The card stays hidden until there is one.
 
 import { get, repeat } from "./api.js";
-import { card, clock, fill, h, objectLink, problem } from "./dom.js";
+import { card, clock, h, objectLink, problem, refill } from "./dom.js";
 
 /** @typedef {{ number: number, id: string, name: string, data: unknown, unix_ms: number }} Entry */
 /** @typedef {{ entries: Entry[], last: number }} Page */
@@ -11,7 +11,7 @@ const SHOWN = 7;
 /** @param {Entry} entry */
 function showEntry({ number, id, name, data, unix_ms }) {
   const text = h("span", {}, `#${number} ${name} ${JSON.stringify(data)}`);
-  return h("li", {}, h("time", {}, clock(unix_ms)), objectLink(id), text);
+  return h("li", { "data-key": number }, h("time", {}, clock(unix_ms)), objectLink(id), text);
 }
 
 /**
@@ -30,20 +30,19 @@ function pageUpTo(last, after) {
 /** @param {AbortSignal} signal */
 export function feedCard(signal) {
   const [list, aside] = [h("ol", { class: "feed log" }), h("span", { class: "note" })];
-  const place = h("div", { hidden: true });
+  const place = h("div", { hidden: true }, card("Your feed", aside, list));
   let shownLast = 0;
   async function refresh() {
     /** @type {Page} */
     const { entries, last } = await get("/v1/feed?limit=1");
     if (entries[0] && last !== shownLast) {
       const newest = await pageUpTo(last, Math.max(entries[0].number - 1, last - SHOWN));
-      fill(list, ...newest.entries.toReversed().map(showEntry));
-      fill(place, card("Your feed", aside, list));
+      refill(list, ...newest.entries.toReversed().map(showEntry));
       [shownLast, place.hidden] = [last, false];
     }
-    fill(aside, "newest first");
+    refill(aside, "newest first");
     return 1000;
   }
-  void repeat(signal, refresh, (error) => fill(aside, problem(error)));
+  void repeat(signal, refresh, (error) => refill(aside, problem(error)));
   return place;
 }

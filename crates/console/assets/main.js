@@ -24,8 +24,10 @@ const PAGES = new Map([
   ["cluster", clusterPage],
   ["creators", creatorsPage],
 ]);
-const REFUSED = "That token was refused.";
 const RETRY_MS = 1000;
+
+/** @param {ApiError} error */
+const refusalFor = ({ reason }) => `That token was refused: ${reason}.`;
 
 /** @param {string} selector */
 const find = (selector) => /** @type {HTMLElement} */ (document.querySelector(selector));
@@ -36,7 +38,6 @@ let [shown, signedIn] = [new AbortController(), new AbortController()];
 function signInPage(refusal) {
   const field = input("Token", "Token", { type: "password", required: true });
   function signIn() {
-    if (!field.value.trim()) throw new Error("That is only spaces. Paste a token.");
     setToken(field.value.trim());
     void show();
     return null;
@@ -56,7 +57,7 @@ function signInPage(refusal) {
  */
 async function identify(signal) {
   if (!/^[\w.~-]+$/.test(token() ?? "")) {
-    return forgetToken(`${REFUSED} A token has only letters, digits and _ . ~ - and no quotes or spaces.`);
+    return forgetToken("That token was refused. A token has only letters, digits and _ . ~ - and no quotes or spaces.");
   }
   fill(main, note("Signing in…"));
   while (!signal.aborted) {
@@ -68,7 +69,7 @@ async function identify(signal) {
       return keepContact(find("#notice"), signedIn.signal);
     } catch (error) {
       if (signal.aborted) return;
-      if (error instanceof ApiError && error.code !== "refused") return forgetToken(`${REFUSED} ${error.reason}`);
+      if (error instanceof ApiError && error.code !== "refused") return forgetToken(refusalFor(error));
       fill(main, problem(error), h("p", { class: "row" }, ...linksToOthers()));
       await sleep(RETRY_MS);
     }
@@ -110,7 +111,14 @@ async function show(refusal = "") {
   if (signal.aborted || !session.holder) return;
   unpackDrafts();
   fill(who, h("b", {}, session.holder.name), " ", h("span", { class: "tag" }, session.holder.role));
-  fill(main, (PAGES.get(name) ?? worldPage)(signal, decoded(subject.join("/"))));
+  try {
+    fill(main, (PAGES.get(name) ?? worldPage)(signal, decoded(subject.join("/"))));
+  } catch (error) {
+    // The address names something that cannot be asked for.
+    if (!(error instanceof ApiError)) throw error;
+    shown.abort();
+    fill(main, problem(error));
+  }
 }
 
 /** @param {string} refusal */
@@ -135,6 +143,9 @@ function ignoreEcho(event) {
 for (const kind of ["click", "keydown"]) addEventListener(kind, ignoreEcho, { capture: true });
 addEventListener("hashchange", () => show());
 // While signing in, `identify` hears of it too, and gives the reason.
-addEventListener("token-refused", () => session.holder && forgetToken(REFUSED));
+addEventListener(
+  "token-refused",
+  (event) => session.holder && forgetToken(refusalFor(/** @type {CustomEvent} */ (event).detail)),
+);
 signOut.addEventListener("click", () => forgetToken(""));
 void show();

@@ -2,7 +2,8 @@
 
 import { EARLIER, change, get, hasCode, holder, isId, repeat, url } from "./api.js";
 import { card, dateAndTime, fill, form, h, input, itemChips, note, objectLink } from "./dom.js";
-import { problem, scriptLink, table, whileBusy } from "./dom.js";
+import { problem, refill, scriptLink, table, whileBusy } from "./dom.js";
+import { failuresCard } from "./failures.js";
 import { logCard } from "./logs.js";
 import { storesCard } from "./stores.js";
 import { watch } from "./watch.js";
@@ -64,12 +65,12 @@ function bodyOf(texts, values) {
 
 /** @param {string} id */
 function eventForm(id) {
-  const [name, avatar] = [input("Handler", "handler", { required: true }), input("Avatar", "avatar")];
-  const [args, offer] = [input("Args", "args, as JSON"), input("Offer", 'offer: {"give": {"coins": 10}}')];
-  const stay = input("Stay", "the avatar's stay");
   const isCreator = holder().role === "creator";
+  const [name, args] = [input("Handler", "handler", { required: true }), input("Args", "args, as JSON")];
+  const avatar = input("Avatar", "avatar", { disabled: isCreator });
+  const offer = input("Offer", 'offer: {"give": {"coins": 10}}', { disabled: isCreator });
+  const stay = input("Stay", "the avatar's stay");
   async function send() {
-    if (isCreator && (avatar.value || offer.value)) throw new Error(`Nothing was sent. ${AVATAR_RULE}`);
     const event = bodyOf({ avatar }, { args, offer, stay });
     const { answer, isEarlier } = await change("POST", url`/v1/objects/${id}/events/${name.value.trim()}`, event);
     return h(
@@ -163,11 +164,9 @@ function describe(body, { script, creator, owner, version, state, items, propert
     Items: itemChips(items, properties),
   };
   const entries = Object.entries(facts).map(([term, value]) => h("div", {}, h("dt", {}, term), h("dd", {}, value)));
-  const shown = h("pre", { class: "state" }, JSON.stringify(state, null, 2));
-  if (!body.firstChild) return void fill(body, h("dl", {}, ...entries), shown);
-  // A link that is replaced between the halves of a click is not followed.
-  const parts = [...entries, shown];
-  body.querySelectorAll("dl > div, pre").forEach((old, at) => old.isEqualNode(parts[at]) || old.replaceWith(parts[at]));
+  // With a text for each line, a change of one field leaves the reader's place in the others.
+  const lines = JSON.stringify(state, null, 2).split(/^/m);
+  refill(body, h("dl", {}, ...entries), h("pre", { class: "state" }, ...lines));
 }
 
 /**
@@ -178,10 +177,10 @@ function describe(body, { script, creator, owner, version, state, items, propert
 function pollOwner(signal, id, owner) {
   async function refresh() {
     const { node, followers } = await get(url`/v1/objects/${id}/owner`);
-    fill(owner, h("span", { class: "node" }, `node ${node}`), ` with copies on ${followers.join(", ")}`);
+    refill(owner, h("span", { class: "node" }, `node ${node}`), ` with copies on ${followers.join(", ")}`);
     return 2000;
   }
-  void repeat(signal, refresh, () => fill(owner, h("span", { class: "tag bad" }, "no owner answers")));
+  void repeat(signal, refresh, () => refill(owner, h("span", { class: "tag bad" }, "no owner answers")));
 }
 
 /**
@@ -199,13 +198,11 @@ function transfersCard(signal, id) {
       itemChips(one.gave),
       itemChips(one.got),
     ]);
-    const next = table(["Time", "With", "Gave", "Got"], rows, "None yet.");
-    // Replacing it would end a selection of its text.
-    if (!next.isEqualNode(body.firstChild)) fill(body, next);
+    refill(body, table(["Time", "With", "Gave", "Got"], rows, "None yet."));
     return 2000;
   }
   const hidden = note("Only the object's creator and operators can see these.");
-  void repeat(signal, refresh, (error) => fill(body, hasCode(error, "denied") ? hidden : problem(error)));
+  void repeat(signal, refresh, (error) => refill(body, hasCode(error, "denied") ? hidden : problem(error)));
   return card("Recent transfers", null, body);
 }
 
@@ -258,19 +255,22 @@ function inspect(signal, id, onLife) {
     cards.abort();
     cards = new AbortController();
     const answered = [events, things].filter((kept) => kept?.querySelector("output")?.hasChildNodes());
-    if (!exists) return fill(page, absenceCard(id), ...answered);
-    if (holder().role === "login") return fill(page, card(id, null, body));
     const [life, owner] = [AbortSignal.any([signal, cards.signal]), h("span", { class: "note" })];
-    pollOwner(life, id, owner);
     const { role, name } = holder();
+    // An object's refused sends outlast it.
+    const hasScripts = role === "operator" || role === "creator";
+    if (!exists) return fill(page, absenceCard(id), ...answered, hasScripts && failuresCard(life, id, false));
+    if (role === "login") return fill(page, card(id, null, body));
+    pollOwner(life, id, owner);
     const mayChange = role === "operator" || (role === "creator" && name === object?.creator);
     const hiddenLog = card("Log", null, note("Only the object's creator and operators can see this."));
-    const log = role !== "game" && role !== "login" && (mayChange ? logCard(life, { object: id }) : hiddenLog);
+    const log = hasScripts && (mayChange ? logCard(life, { object: id }) : hiddenLog);
     fill(
       page,
       card(id, owner, body, mayChange && !object?.owner && scriptForm(id)),
       events,
       things,
+      mayChange && failuresCard(life, id, true),
       storesCard(life, id),
       transfersCard(life, id),
       log,

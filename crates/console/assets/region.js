@@ -1,7 +1,7 @@
 // A region from above, live: the avatars of its newest frame, and the objects whose state has a `position`.
 
 import { ApiError, get, hasCode, repeat, url } from "./api.js";
-import { card, fill, form, h, input, note, objectLink, problem, svg, table } from "./dom.js";
+import { card, fill, form, h, input, note, objectLink, problem, refill, svg, table } from "./dom.js";
 import { stream } from "./watch.js";
 
 /** @import { WorldObject } from "./api.js" */
@@ -77,8 +77,6 @@ export function regionPage(signal, subject) {
   const emits = new Map();
   /** @type {Map<string, SVGElement>} */
   const dots = new Map();
-  /** @type {Map<string, HTMLElement[]>} */
-  let cells = new Map();
   const [crowd, sights, fit] = [svg("g", { class: "crowd" }), svg("g"), camera()];
   const [banner, caption, list] = [h("div", { class: "banner" }), h("span", { class: "note" }), h("div")];
   const frameTrouble = h("div");
@@ -136,16 +134,15 @@ export function regionPage(signal, subject) {
 
   function drawList() {
     const ids = [...objects.keys()].sort().slice(0, ROWS_MAX);
-    // A link that is replaced between the halves of a click is not followed.
-    if (!list.firstChild || ids.join() !== [...cells.keys()].join()) {
-      cells = new Map(ids.map((id) => [id, [objectLink(id), h("code"), h("code")]]));
-      fill(list, table(["Object", "State", "Last emit"], [...cells.values()], "The region has no objects."));
-    }
-    for (const [id, [, state, said]] of cells) {
-      const emit = emits.get(id);
-      fill(state, brief({ ...objects.get(id)?.state, position: undefined }));
-      fill(said, emit ? `${emit.name} ${brief(emit.data)}` : "");
-    }
+    const rows = ids.map((id) => {
+      const [state, emit] = [{ ...objects.get(id)?.state, position: undefined }, emits.get(id)];
+      return [
+        objectLink(id),
+        h("code", {}, brief(state)),
+        h("code", {}, emit ? `${emit.name} ${brief(emit.data)}` : ""),
+      ];
+    });
+    refill(list, table(["Object", "State", "Last emit"], rows, "The region has no objects."));
   }
 
   async function draw() {

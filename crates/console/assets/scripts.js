@@ -1,7 +1,7 @@
 // The script editor, beside each script's use of the cluster and its log.
 
 import { get, holder, repeat } from "./api.js";
-import { IN_USE, card, count, fill, form, h, input, note, problem, scriptLink } from "./dom.js";
+import { IN_USE, card, count, fill, form, h, input, note, problem, refill, scriptLink } from "./dom.js";
 import { drafted } from "./drafts.js";
 import { editor } from "./editor.js";
 import { feedCard } from "./feed.js";
@@ -16,7 +16,12 @@ function showUsage({ creator, script, handlers, suspensions, errors, cpu_ns }) {
   const link = scriptLink(script, creator, true);
   const figures = `runs ${count(handlers)} · waits ${count(suspensions)} · CPU ${count(cpu_ns / 1e6)} ms`;
   const failures = errors > 0 && h("span", { class: "tag bad" }, errors, errors === 1 ? " error" : " errors");
-  return h("li", {}, h("div", { class: "row" }, link, h("span", { class: "note" }, creator), failures), note(figures));
+  return h(
+    "li",
+    { "data-key": `${creator}/${script}` },
+    h("div", { class: "row" }, link, h("span", { class: "note" }, creator), failures),
+    note(figures),
+  );
 }
 
 /** @param {AbortSignal} signal */
@@ -26,10 +31,10 @@ function usageList(signal) {
     /** @type {{ scripts: Usage[] }} */
     const { scripts } = await get("/v1/usage");
     const busiest = scripts.toSorted((a, b) => b.cpu_ns - a.cpu_ns).slice(0, LISTED_SCRIPTS);
-    fill(list, ...busiest.map(showUsage), busiest.length === 0 && h("li", { class: "note" }, "None has run yet."));
+    refill(list, ...busiest.map(showUsage), busiest.length === 0 && h("li", { class: "note" }, "None has run yet."));
     return 2000;
   }
-  void repeat(signal, refresh, (error) => fill(list, problem(error)));
+  void repeat(signal, refresh, (error) => refill(list, problem(error)));
   return h("div", {}, h("h3", {}, "Busiest scripts"), list);
 }
 

@@ -1,7 +1,7 @@
 // The inspector's card of an object's stores. It is hidden while there are none.
 
 import { get, repeat, url } from "./api.js";
-import { card, count, fill, form, h, input, note, problem, table } from "./dom.js";
+import { card, count, fill, form, h, input, note, problem, refill, table } from "./dom.js";
 
 /** @typedef {{ key: string, value: unknown }} Entry */
 
@@ -35,8 +35,8 @@ export function storesCard(signal, id) {
     const page = await get(path + (isTop ? top : url`?limit=${String(ROWS)}&after=${after.value}`));
     if (mine !== latest) return;
     const cells = page.entries.map(({ key, value }) => [key, JSON.stringify(value)]);
-    fill(size, `${count(page.count)} ${page.count === 1 ? "key" : "keys"}`);
-    fill(rows, table(["Key", "Value"], cells, "No such entries."));
+    refill(size, `${count(page.count)} ${page.count === 1 ? "key" : "keys"}`);
+    refill(rows, table(["Key", "Value"], cells, "No such entries."));
   }
 
   async function rank() {
@@ -56,6 +56,6 @@ export function storesCard(signal, id) {
     if (stores.length > 0) await show();
     return 2000;
   }
-  void repeat(signal, refresh, (error) => fill(rows, problem(error)));
+  void repeat(signal, refresh, (error) => refill(rows, problem(error)));
   return whole;
 }

@@ -1,7 +1,8 @@
 // The costliest creators and objects of the last minute.
 
 import { get, holder, repeat } from "./api.js";
-import { card, count, fill, h, note, objectLink, problem, table } from "./dom.js";
+import { card, count, h, note, objectLink, problem, refill, table } from "./dom.js";
+import { checkCreator } from "./names.js";
 import { silence, tracesLink } from "./traces.js";
 
 /**
@@ -38,11 +39,12 @@ function rankingCard(signal, title, headings, query) {
     /** @type {Top} */
     const top = await get(`/v1/top?${new URLSearchParams(query)}`);
     const rows = top.rows.map((row) => cells(row, top));
-    fill(aside, "over the last minute");
-    fill(body, silence(top.unreachable), table(headings, rows, "Nothing has run."));
+    if (rows.length === 0 && query.creator) await checkCreator(query.creator);
+    refill(aside, "over the last minute");
+    refill(body, silence(top.unreachable), table(headings, rows, "Nothing has run."));
     return 3000;
   }
-  void repeat(signal, refresh, (error) => fill(aside, problem(error)));
+  void repeat(signal, refresh, (error) => refill(aside, problem(error)));
   return card(title, aside, body);
 }
 

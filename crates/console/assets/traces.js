@@ -1,7 +1,23 @@
 // The newest events that failed or were slow, each with its stack and its waits.
 
-import { get, holder, repeat } from "./api.js";
-import { card, clock, count, fill, form, h, input, note, objectLink, problem, scriptLink, svg, table } from "./dom.js";
+import { get, holder, isId, repeat, url } from "./api.js";
+import {
+  card,
+  clock,
+  count,
+  form,
+  h,
+  input,
+  note,
+  objectLink,
+  problem,
+  refill,
+  scriptLink,
+  svg,
+  table,
+} from "./dom.js";
+import { failuresCard } from "./failures.js";
+import { checkObject } from "./names.js";
 
 /**
  * @typedef {object} Wait
@@ -35,6 +51,15 @@ import { card, clock, count, fill, form, h, input, note, objectLink, problem, sc
 
 const OMISSIONS = { large: "The arguments were too large to keep.", private: "The arguments are another creator's." };
 const BAR_WIDTH = 240;
+const PAGE = 50;
+const OUTCOMES = [
+  ["failed or slow", ""],
+  ["only failed", "true"],
+  ["only slow", "false"],
+];
+
+/** @param {Trace} trace */
+const keyOf = ({ node, unix_ms, object, took_ms }) => `${node} ${unix_ms} ${object} ${took_ms}`;
 
 /** @param {number[]} nodes */
 export const silence = (nodes) =>
@@ -82,37 +107,87 @@ function showTrace(trace) {
     table(["Wait", "For", "From", "Took", ""], waits, "It did not wait."),
     trace.waits_omitted > 0 && note(`${count(trace.waits_omitted)} more waits are left out.`),
   ];
-  return h("li", {}, h("details", {}, h("summary", {}, heading, outcome), h("div", { class: "stack" }, ...parts)));
+  return h(
+    "li",
+    { "data-key": keyOf(trace) },
+    h("details", {}, h("summary", {}, heading, outcome), h("div", { class: "stack" }, ...parts)),
+  );
+}
+
+/** @param {Record<string, string>} filter */
+function filterForm(filter) {
+  const fields = {
+    object: input("Object", "all objects", { value: filter.object ?? "" }),
+    avatar: input("Avatar", "all avatars", { value: filter.avatar ?? "" }),
+    handler: input("Handler", "all handlers", { value: filter.handler ?? "" }),
+    failed: h("select", { "aria-label": "Outcome" }, ...OUTCOMES.map(([text, value]) => new Option(text, value))),
+  };
+  fields.failed.value = filter.failed ?? "";
+  function choose() {
+    const given = Object.entries(fields).map(([name, field]) => [name, field.value.trim()]);
+    const query = new URLSearchParams(given.filter(([name, value]) => value && name !== "object"));
+    location.hash = url`#/traces/${fields.object.value.trim()}` + (query.size > 0 ? `?${query}` : "");
+    return null;
+  }
+  return form(choose, ...Object.values(fields), h("button", {}, "Show"));
 }
 
 /**
  * @param {AbortSignal} signal
- * @param {string} object Whose events to show, or empty for all that the token may see.
+ * @param {string} subject Whose events to show, or empty for all that the token may see. More filters follow a `?`.
  */
-export function tracesPage(signal, object) {
+export function tracesPage(signal, subject) {
   if (!["operator", "creator"].includes(holder().role)) {
     return card("Traces", null, note("Traces need a creator's or an operator's token."));
   }
+  const [object, query] = subject.split("?");
+  /** @type {Record<string, string>} */
+  const filter = { ...Object.fromEntries(new URLSearchParams(query)), ...(object && { object }) };
   const [list, warning, aside] = [h("ol", { class: "list" }), h("div"), h("span", { class: "note" })];
-  const field = input("Object", "all objects", { value: object });
-  function choose() {
-    location.hash = `#/traces/${encodeURIComponent(field.value.trim())}`;
+  const older = form(showOlder, h("button", { class: "quiet" }, "Older"));
+  older.hidden = true;
+  /** @type {Trace[]} */
+  let shown = [];
+  let hasOlder = false;
+
+  /** @param {Record<string, string>} bounds */
+  async function read(bounds) {
+    /** @type {{ traces: Trace[], unreachable: number[] }} */
+    const found = await get(`/v1/traces?${new URLSearchParams({ ...filter, limit: String(PAGE), ...bounds })}`);
+    // Traces outlast what they name, so only an empty answer raises the question.
+    if (found.traces.length === 0) await Promise.all([object, filter.avatar].filter(Boolean).map(checkObject));
+    refill(warning, silence(found.unreachable));
+    return found.traces;
+  }
+
+  async function showOlder() {
+    hasOlder = true;
+    const [known, lastMs] = [new Set(shown.map(keyOf)), shown[shown.length - 1].unix_ms];
+    let found = await read({ until_ms: String(lastMs) });
+    // A whole page can have ended in that one millisecond.
+    if (found.every((trace) => known.has(keyOf(trace)))) found = await read({ until_ms: String(lastMs - 1) });
+    const fresh = found.filter((trace) => !known.has(keyOf(trace)));
+    shown.push(...fresh);
+    list.append(...fresh.map(showTrace));
+    older.hidden = found.length < PAGE;
     return null;
   }
-  let shown = "";
+
   async function refresh() {
-    /** @type {{ traces: Trace[], unreachable: number[] }} */
-    const found = await get(`/v1/traces?${new URLSearchParams({ limit: "50", ...(object && { object }) })}`);
-    // New traces would push out the one that is being read.
-    const isHeld = list.querySelector("details[open]") !== null;
-    fill(aside, isHeld ? "paused while a trace is open" : "newest first");
-    fill(warning, silence(found.unreachable));
-    if (!isHeld && JSON.stringify(found.traces) !== shown) {
-      shown = JSON.stringify(found.traces);
-      fill(list, ...found.traces.map(showTrace), found.traces.length === 0 && h("li", {}, note("None.")));
+    const found = await read({});
+    // New traces would push out those that are being read.
+    const hold = hasOlder ? "older ones are shown" : list.querySelector("details[open]") && "a trace is open";
+    refill(aside, hold ? `paused while ${hold}` : "newest first");
+    if (!hold) {
+      shown = found;
+      refill(list, ...found.map(showTrace), found.length === 0 && h("li", {}, note("None.")));
+      older.hidden = found.length < PAGE;
     }
     return 2000;
   }
-  void repeat(signal, refresh, (error) => fill(warning, problem(error)));
-  return card("Failed and slow events", aside, form(choose, field, h("button", {}, "Show")), warning, list);
+
+  void repeat(signal, refresh, (error) => refill(warning, problem(error)));
+  const traces = card("Failed and slow events", aside, filterForm(filter), warning, list, older);
+  // A node forgets its traces when it restarts, and these are saved.
+  return h("div", { class: "stack" }, isId(object) && failuresCard(signal, object, false), traces);
 }

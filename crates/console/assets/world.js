@@ -1,7 +1,7 @@
 // The world that `lanternfall demo` makes, live. Everything shown comes from the objects' views and emits.
 
-import { ApiError, EARLIER, Unsettled, change, get, repeat, unsettled, url } from "./api.js";
-import { card, clock, count, fill, h, itemChips, note, objectLink, problem, whileBusy } from "./dom.js";
+import { ApiError, EARLIER, Unsettled, change, get, holder, repeat, unsettled, url } from "./api.js";
+import { card, clock, count, h, itemChips, note, objectLink, problem, refill, whileBusy } from "./dom.js";
 import { drawDoor, drawStage, drawStall } from "./drawings.js";
 import { watch } from "./watch.js";
 
@@ -25,7 +25,11 @@ export function worldPage(signal) {
   const [stage, door, banner] = [drawStage(), drawDoor(), h("div", { class: "banner" })];
   /** @type {Map<string, number>} */
   const aimedAt = new Map(LIGHTS.map((id) => [id, performance.now()]));
-  const invitation = h("li", { class: "note" }, "Touch the door or buy an apple, and see what each script read.");
+  const mayAct = ["operator", "game"].includes(holder().role);
+  const advice = mayAct
+    ? "Touch the door or buy an apple, and see what each script read."
+    : "The buttons are off, since only a game server's or an operator's token can act for an avatar.";
+  const invitation = h("li", { class: "note" }, advice);
   const feed = h("ol", { class: "feed", "aria-live": "polite" }, invitation);
 
   /** @param {string} id */
@@ -39,7 +43,7 @@ export function worldPage(signal) {
    * @param {(string | Element)[]} text
    */
   function tell(tone, tag, ...text) {
-    invitation.remove();
+    if (mayAct) invitation.remove();
     const parts = [h("time", {}, clock(Date.now())), h("span", { class: `tag ${tone}` }, tag), h("span", {}, ...text)];
     feed.prepend(h("li", {}, ...parts));
     feed.children[FEED_LINES]?.remove();
@@ -72,7 +76,7 @@ export function worldPage(signal) {
       }
     }
     /** @type {HTMLButtonElement} */
-    const button = h("button", { click: () => whileBusy([button], click) }, caption);
+    const button = h("button", { disabled: !mayAct, click: () => whileBusy([button], click) }, caption);
     return button;
   }
 
@@ -112,24 +116,24 @@ export function worldPage(signal) {
     if (id === DOOR) door.classList.toggle("gone", !object);
     if (!object) {
       objects.delete(id);
-      fill(detail(id), h("span", { class: "tag bad" }, "gone"));
+      refill(detail(id), h("span", { class: "tag bad" }, "gone"));
       const advice = [`There is no ${id} here. `, h("code", {}, "lanternfall demo"), " makes the demo world."];
-      return fill(banner, note(...advice));
+      return refill(banner, note(...advice));
     }
     objects.set(id, object);
-    if (objects.size === EVERYTHING.length) fill(banner);
+    if (objects.size === EVERYTHING.length) refill(banner);
     const { state, items } = object;
     const version = h("span", { class: "version" }, `v${object.version}`);
     if (id === PERFORMER) {
       stage.move(state.position);
-      fill(detail(id), version);
+      refill(detail(id), version);
     } else if (id === DOOR) {
       door.classList.toggle("open", state.open === true);
-      fill(detail(id), h("b", {}, state.open ? "Open" : "Shut"), version);
+      refill(detail(id), h("b", {}, state.open ? "Open" : "Shut"), version);
     } else if (id === STALL) {
-      fill(detail(id), h("b", {}, `${state.sold} sold at ${state.price} coins`), version, itemChips(items));
+      refill(detail(id), h("b", {}, `${state.sold} sold at ${state.price} coins`), version, itemChips(items));
     } else if (AVATARS.includes(id)) {
-      fill(detail(id), itemChips(items), version);
+      refill(detail(id), itemChips(items), version);
     }
   }
 
@@ -139,11 +143,11 @@ export function worldPage(signal) {
     if (light && name === "aim") {
       light.aim(data.position);
       aimedAt.set(id, performance.now());
-      fill(detail(id), `read v${data.version}, `, h("b", {}, `${data.age_ms} ms old`));
+      refill(detail(id), `read v${data.version}, `, h("b", {}, `${data.age_ms} ms old`));
     } else if (light && name === "dim") {
       light.aim(null);
       aimedAt.delete(id);
-      fill(detail(id), "has lost the performer");
+      refill(detail(id), "has lost the performer");
     } else if (id === DOOR && name === "checked") {
       tell(
         "",
@@ -158,7 +162,7 @@ export function worldPage(signal) {
       const quietMs = performance.now() - at;
       if (quietMs < STALLED_MS) continue;
       stage.lights[LIGHTS.indexOf(id)].aim(null);
-      fill(detail(id), h("span", { class: "tag bad" }, "stalled"), `no news for ${Math.round(quietMs / 1000)} s`);
+      refill(detail(id), h("span", { class: "tag bad" }, "stalled"), `no news for ${Math.round(quietMs / 1000)} s`);
     }
     return 500;
   }
@@ -166,13 +170,13 @@ export function worldPage(signal) {
   async function findOwners() {
     for (const [id, badge] of owners) {
       const { node } = await get(url`/v1/objects/${id}/owner?timeout_ms=1000`).catch(() => ({ node: "?" }));
-      fill(badge, `node ${node}`);
+      refill(badge, `node ${node}`);
     }
     return 2000;
   }
 
   /** @param {unknown} error */
-  const showError = (error) => fill(banner, problem(error));
+  const showError = (error) => refill(banner, problem(error));
   const doubt = watch(EVERYTHING, signal, { view, emit, error: showError });
   void repeat(signal, findOwners, showError);
   void repeat(signal, markStalledLights, showError);

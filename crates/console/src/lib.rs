@@ -27,8 +27,8 @@ pub fn router<S: Clone + Send + Sync + 'static>() -> Router<S> {
         "text/css; charset=utf-8": "console.css", "world.css";
         "text/javascript; charset=utf-8":
             "api.js", "cluster.js", "contact.js", "creators.js", "dom.js", "drafts.js", "drawings.js", "editor.js",
-            "feed.js", "logs.js", "main.js", "objects.js", "region.js", "scripts.js", "stores.js", "top.js", "traces.js",
-            "watch.js", "world.js";
+            "failures.js", "feed.js", "logs.js", "main.js", "names.js", "objects.js", "region.js", "scripts.js", "stores.js",
+            "top.js", "traces.js", "watch.js", "world.js";
     };
     assets.into_iter().fold(Router::new(), |router, (path, kind, body)| {
         let headers = [

@@ -1,5 +1,5 @@
 import assert from "node:assert/strict";
-import { deploy, inBrowser, lanternfall, see, signIn, signalNode } from "./stage.js";
+import { deploy, inBrowser, lanternfall, press, see, signIn, signalNode } from "./stage.js";
 
 const MILL = `local mill = {}
 function mill.grind() world.sleep(300) end
@@ -34,6 +34,52 @@ inBrowser("a failure shows its stack as text, and only to its own creator", asyn
   await see(page, "details .problem", "mill:4: <b>jammed</b>");
   await signIn(page, JSON.parse(lanternfall("token", "creator", "finch", "--json")).token);
   await see(page, "li", "None.");
+});
+
+inBrowser("one avatar's failure is found among many, by a filter or on an older page", async (page, go) => {
+  const jam = (/** @type {string} */ avatar) =>
+    assert.throws(() => lanternfall("send", "bakery:mill", "jam", "--avatar", avatar, "--json"));
+  ["ada", ...Array(60).fill("bo")].forEach(jam);
+  await go("traces/bakery:mill?failed=true");
+  await page.locator("summary").nth(49).waitFor();
+  await press(page, "Older");
+  await page.locator("details", { hasText: "The avatar was ada." }).waitFor();
+  await see(page, "span", "paused while older ones are shown");
+  assert.equal(await page.locator("summary").count(), 61);
+  await page.getByLabel("Avatar").fill("ada");
+  await press(page, "Show");
+  await see(page, "span", "newest first");
+  assert.match((await page.locator("details").allTextContents()).join("|"), /^[^|]*The avatar was ada[^|]*$/);
+});
+
+inBrowser("top names only objects and creators", async (page, go) => {
+  const [wren, game] = [
+    ["creator", "wren"],
+    ["game", "eu-7"],
+  ].map((holder) => JSON.parse(lanternfall("token", ...holder, "--json")).token);
+  const { origin } = new URL(page.url());
+  for (let times = 0; times < 200; times += 1) {
+    for (const [token, path] of [
+      [wren, "feed"],
+      [wren, "scripts"],
+      [game, "regions/farm/objects"],
+    ]) {
+      const answer = await fetch(`${origin}/v1/${path}`, { headers: { Authorization: `Bearer ${token}` } });
+      assert.equal(answer.status, 200, await answer.text());
+    }
+  }
+  await go("top");
+  const namesIn = (/** @type {string} */ title) =>
+    page.locator(".card", { hasText: title }).locator("td:first-child").allTextContents();
+  await see(page, "section", /Costliest creators.*wren/);
+  assert.deepEqual((await namesIn("Costliest creators")).sort(), ["operator", "wren"]);
+  lanternfall("send", "bakery:mill", "spin");
+  await signIn(page, wren);
+  await see(page, "section", /Costliest objects.*mill/);
+  assert.deepEqual(
+    (await namesIn("Costliest objects")).filter((id) => !id.endsWith(":mill")),
+    [],
+  );
 });
 
 inBrowser("both pages name a node that does not answer", async (page, go) => {

@@ -21,12 +21,13 @@ inBrowser("a failover shows on the cluster page", async (page, go) => {
   await see(page, ".tile", "5 of 5");
   signalNode(3, "SIGKILL");
   await see(page, ".feed li", "node 3 stopped answering");
-  await see(page, ".feed li", /took over \d+ shard/);
   await see(page, ".tile", "4 of 5");
-  await page.waitForTimeout(2000);
-  const failover = page.locator(".feed li", { hasText: "took over" }).first();
-  const [time, node] = [await failover.locator("time").textContent(), /node \d/.exec(await failover.innerText())];
-  await see(await openTab(page, "cluster"), ".feed li", new RegExp(`${time}.*${node} last became`));
+  const failovers = (/** @type {typeof page} */ tab) => tab.locator(".card", { hasText: /^Failovers/ }).locator("li");
+  const failover = failovers(page).filter({ hasText: /is taken over by node \d, because node 3 .* was silent/ });
+  const hasText = String(await failover.first().textContent());
+  await failovers(await openTab(page, "cluster"))
+    .filter({ hasText })
+    .waitFor();
 });
 
 inBrowser("with two nodes down, the shards that wait are named", async (page, go) => {

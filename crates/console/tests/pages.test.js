@@ -122,10 +122,7 @@ inBrowser("a wrong token is refused on any page, and a good one is named", async
 inBrowser("a creator is told who can make an offer", async (page, go) => {
   await go("objects/market:stall");
   await signIn(page, lanternfall("token", "creator", "noor"));
-  await page.getByLabel("Handler").fill("buy");
-  await page.getByLabel("Avatar").fill("ada");
-  await press(page, "Send");
-  await see(page, "output .problem", /needs a game server's.*lanternfall test/);
+  await see(page, "form .note", /needs a game server's.*lanternfall test/);
   await see(page, ".note", "Only the object's creator and operators");
 });
 

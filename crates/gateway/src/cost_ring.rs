@@ -61,7 +61,11 @@ impl CostRing {
         let is_wanted = |creator: &Name| query.creator.as_ref().is_none_or(|wanted| wanted == creator);
         let mut sums = Map::<(&Name, Option<&Name>), Sum>::default();
         for (_, Sample { object, creator, payer, cost, queued_ms, weight }) in recent {
-            let (payer, object) = if query.by != By::Creator { (creator, Some(object)) } else { (payer, None) };
+            let (payer, object) = match query.by {
+                By::Creator => (payer, None),
+                By::Object | By::Queue if object.is_empty() => continue,
+                By::Object | By::Queue => (creator, Some(object)),
+            };
             if is_wanted(creator) && cost.script_units > 0 {
                 sums.entry((creator, object)).or_default().script_ns += weight * cost.script_units as f64;
             }

@@ -6,7 +6,7 @@ use crate::failure::Answer;
 use crate::gather::Question;
 use axum::Json;
 use lanternfall_model::{MS, Map, Micros, Name, NodeId, Role, ShardId, ShardMap, Slot};
-use lanternfall_world::{Move, OwnedShard, Profile, Status, shards_max};
+use lanternfall_world::{Move, OwnedShard, Profile, Status, Step, shards_max};
 use serde::{Deserialize, Serialize};
 use std::cmp::Reverse;
 
@@ -82,6 +82,9 @@ pub struct Placement {
     pub shards_max: usize,
     /// Newest first.
     pub moves: Vec<Move>,
+    /// The same for takeovers alone, which other moves would soon push out.
+    #[serde(default)]
+    pub failovers: Vec<Move>,
 }
 
 fn heaviest(status: &Status, of: impl Fn(&OwnedShard) -> (&Profile, u64)) -> impl Iterator<Item = RegionLoad> {
@@ -140,12 +143,14 @@ pub fn survey(map: &ShardMap, loads: &Map<NodeId, NodeLoad>) -> Placement {
     let mut homes = map.plan.homes.clone();
     homes.sort_unstable();
     let at_bound = homes.chunk_by(|one, other| one == other).filter(|same| same.len() >= shards_max(map));
+    let newest = || moves(loads.values()).into_iter().rev();
     Placement {
         hot_regions: merged(|placed| &placed.hot_regions),
         large_regions: merged(|placed| &placed.large_regions),
         nodes_at_bound: at_bound.map(|same| same[0]).collect(),
         shards_max: shards_max(map),
-        moves: moves(loads.values()).into_iter().rev().take(MOVES_SHOWN).cloned().collect(),
+        moves: newest().take(MOVES_SHOWN).cloned().collect(),
+        failovers: newest().filter(|it| it.step == Step::Takeover).take(MOVES_SHOWN).cloned().collect(),
     }
 }
 

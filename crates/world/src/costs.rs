@@ -55,6 +55,7 @@ impl Cost {
 
 #[derive(Clone, Debug)]
 pub struct Sample {
+    /// It is empty for work that belongs to no object, such as a listing or a feed's page.
     pub object: Name,
     /// The object's. It pays for the script.
     pub creator: Name,

@@ -4,7 +4,7 @@ use crate::owner::Owner;
 use crate::request::{Caller, Job};
 use lanternfall_model::messages::region_of_roster;
 use lanternfall_model::protocol::Op;
-use lanternfall_model::{Error, Micros, OPERATOR};
+use lanternfall_model::{Error, Micros, Name, OPERATOR, Principal, format_name};
 
 /// How many cures a full queue takes at a time.
 const CURES: usize = 256;
@@ -15,13 +15,20 @@ pub enum Entrance {
     Front,
 }
 
+/// A holder that is no creator has a queue under a name that no creator can have.
+#[cold]
+fn queue_name_of(holder: &Principal) -> Name {
+    let is_creator = holder.as_creator().is_some() || holder.name == OPERATOR;
+    if is_creator { holder.name.clone() } else { format_name!("${}", holder.name) }
+}
+
 impl Owner {
     /// The queue for a request. One that needs no other's object, or that scans, is charged to whoever asks.
     #[inline]
     pub(super) fn queue_for(&mut self, job: &Job, now: Micros) -> Option<usize> {
         match (&job.op, &job.caller) {
             (Op::List { .. } | Op::Transfers { .. }, Caller::Client(holder, _)) => {
-                Some(self.schedule.queues.of_creator(&holder.name))
+                Some(self.schedule.queues.of_creator(&queue_name_of(holder)))
             }
             // A frame is for every creator's objects, and must be there before the events that follow it.
             (Op::Frame(_) | Op::NewestFrame, _) => None,
