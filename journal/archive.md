@@ -41,7 +41,7 @@ The archiver's parts meet in the folder, which they must share anyway for prunin
 Each part repeats how far it has come to one shard's owner, which keeps that only in memory. Logging it would have left a mark on a cluster that a damaged file must not change.
 
 A restore in parts ends the old tokens last, and not first, since that cuts the other parts off. The cluster is closed meanwhile.
-Only a restore from an archive closes it. One from a file must still work on a cluster of format 8, and its documented behaviour stays.
+At first only a restore from an archive closed it, by a flag of format 9. Now [every restore does](bugs/10500-a-half-restored-world-serves.md), with no flag.
 
 A restore merges the chain into an ordinary backup in a temporary file. That parses each line once more than a direct reader would. In return there is one way to restore, and `export` and `revert` read either source.
 An archive's backups are not read back and compiled as `backup` does. They have a hash for each shard and zstd's checksum for each frame, and a restore sets aside what it cannot take.

@@ -821,3 +821,10 @@ It now removes one whose client was told of the effect. The check itself is the 
 ## The clients' new calls
 
 Two tests require that every method of a client is tried: through nginx, and with its answers lost. They now make the five new calls. The second leaves out `store_ahead`, which only reads, and whose `key` is one of a store's.
+
+## Two tests of the console
+
+| Test | Before | Now |
+|---|---|---|
+| A creator is told who can make an offer | It filled in an avatar, and read the refusal | That field is off, so the test reads the same words beside it. `refusals.test.js` requires that the field is off. |
+| A failover shows on the cluster page | A new tab said which node had last become an owner, and when | A new tab must show the same line as the first, which also names the node that failed |

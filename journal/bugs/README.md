@@ -634,3 +634,5 @@ Up to 94 they are the bugs of 62b93f0, ranked within their kinds. Those from 100
 | [9900](9900-a-call-behind-a-reader-is-passed.md) | A client's event with no avatar is passed by its later ones, while a reader keeps its call back | Fixed |
 | [10000](10000-a-call-sees-a-clients-events-out-of-order.md) | Another object's call saw a client's later event without its earlier one | Fixed |
 | [10001](10001-an-avatars-later-event-starts-a-handler-early.md) | An avatar's later event started another handler before its earlier event had written | Fixed |
+| [10500](10500-a-half-restored-world-serves.md) | A world that was half restored from a file served clients | Fixed |
+| [10501](10501-ten-faults-of-the-console.md) | The console lost its reader's place, hid saved failures, and refused unclearly | Fixed |
