@@ -5,7 +5,7 @@
 //! same order, so all of a machine's nodes keep their copies on the same few machines, and the log needs few links.
 
 use super::rows;
-use lanternfall_model::{Code, Error, NodeId, NodeInfo, QUORUM, ShardInfo, ShardMap, VOTERS, VOTERS_MAX};
+use lanternfall_model::{Code, Error, Map, NodeId, NodeInfo, QUORUM, ShardInfo, ShardMap, VOTERS, VOTERS_MAX};
 use std::sync::Arc;
 
 /// How far round the ring a shard looks for a backup on another machine or in another zone.
@@ -116,22 +116,25 @@ pub fn active(map: &ShardMap) -> Vec<&NodeInfo> {
     map.plan.ring.iter().filter(is_active).filter_map(|node| map.node(*node)).collect()
 }
 
-/// The shards that are to have a copy on `node`, and have none there yet.
-pub fn shards_bound_for(map: &ShardMap, node: NodeId) -> impl Iterator<Item = &ShardInfo> {
+/// Whether a shard that `matters` is to have a copy on `node`, and has none there yet.
+///
+/// Every node asks this of every new map. Finding a home's voters is slow, so it does that only for shards that matter.
+pub fn lacks_copy(map: &ShardMap, node: NodeId, matters: impl Fn(&ShardInfo) -> bool) -> bool {
     let ring = active(map);
     let own = ring.iter().position(|it| it.id == node);
     let before = own.into_iter().flat_map(|own| (0..=own).rev().chain((own + 1..ring.len()).rev()).take(REACH + 1));
-    let homes = Vec::from_iter(before.filter(|home| voters(&ring, *home).contains(&node)).map(|home| ring[home].id));
-    let is_bound = move |shard: &&ShardInfo| {
-        map.plan.homes.get(shard.id as usize).is_some_and(|home| homes.contains(home)) && !shard.members.contains(&node)
-    };
-    map.shards.iter().filter(is_bound)
+    let mut unchecked = Map::from_iter(before.map(|place| (ring[place].id, place)));
+    map.shards.iter().any(|shard| {
+        let home = map.plan.homes.get(shard.id as usize).filter(|home| unchecked.contains_key(home));
+        let home = home.filter(|_| !shard.members.contains(&node) && matters(shard));
+        home.and_then(|home| unchecked.remove(home)).is_some_and(|place| voters(&ring, place).contains(&node))
+    })
 }
 
 /// Whether a shard has two copies on one machine, and is to have one on `node`, whose machine has none.
 pub fn is_doubled_without(map: &ShardMap, node: NodeId) -> bool {
     let machine = |node: &NodeId| map.node(*node).map(|node| &node.machine);
-    shards_bound_for(map, node).any(|shard| {
+    lacks_copy(map, node, |shard| {
         let machines = Vec::from_iter(shard.members.iter().map(machine));
         (1..machines.len()).any(|at| machines[..at].contains(&machines[at])) && !machines.contains(&machine(&node))
     })
@@ -140,8 +143,9 @@ pub fn is_doubled_without(map: &ShardMap, node: NodeId) -> bool {
 /// Whether a shard would stop with one zone, and is to have a copy on `node`, whose zone has none.
 pub fn is_zone_awaited(map: &ShardMap, node: NodeId) -> bool {
     let zone = |node: &NodeId| map.node(*node).map(|node| &node.zone);
-    shards_bound_for(map, node)
-        .any(|shard| map.vital_zones(shard).next().is_some() && shard.members.iter().all(|it| zone(it) != zone(&node)))
+    lacks_copy(map, node, |shard| {
+        shard.members.iter().all(|it| zone(it) != zone(&node)) && map.vital_zones(shard).next().is_some()
+    })
 }
 
 /// The nodes that could take a place beside these voters, of which some are `lost`. Those on other machines come first, in the

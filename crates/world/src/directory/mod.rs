@@ -37,7 +37,7 @@ pub use draft::{Decision, Step};
 pub use invariants::check_change;
 pub use labels::slip_among_founders;
 pub use layout::{
-    drain, drain_all, http_address, is_doubled_without, is_zone_awaited, join, known_at, relocate, shards_bound_for,
+    drain, drain_all, http_address, is_doubled_without, is_zone_awaited, join, known_at, lacks_copy, relocate,
     stand_ins,
 };
 pub use planning::{Plan, Planning};

@@ -86,7 +86,7 @@ impl Node {
 
     pub(super) fn answer_roll_call(&mut self, caller: NodeId) {
         // Every world begins with four voters, and in three zones the command waits for the fifth.
-        let has_all_copies = directory::shards_bound_for(self.map(), self.cx.link.me).next().is_none();
+        let has_all_copies = !directory::lacks_copy(self.map(), self.cx.link.me, |_| true);
         let (late_id, is_ready) =
             (self.world().late_id, has_all_copies && self.why_unready(&self.log.status()).is_none());
         self.cx.link.send(caller, PeerMessage::Present { late_id, is_ready });
