@@ -174,7 +174,8 @@ pub fn report_of(report: Report, costs: Vec<ShardCost>, format: Format) -> PeerM
     if format <= PREVIOUS {
         PeerMessage::Report(report.into())
     } else {
-        PeerMessage::CostedReport(report.into(), costs)
+        let busy = report.strain.busy;
+        PeerMessage::CostedReport(report.into(), costs, busy)
     }
 }
 

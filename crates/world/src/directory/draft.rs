@@ -47,6 +47,7 @@ impl Draft<'_> {
 
     fn place(&mut self, at: usize, node: usize, loan: Option<Loan>) {
         self.planner.placed.insert(self.map.shards[at].id, Placed { at: self.survey.now, loan });
+        self.planner.slowness.note_gain(self.survey.machines[self.survey.nodes[node].machine].address);
         self.survey.shift(at, node);
     }
 

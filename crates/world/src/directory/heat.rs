@@ -12,7 +12,6 @@ use super::Loan;
 use super::draft::Draft;
 use super::splits::Need;
 use super::survey::Carrier;
-use crate::intake::LATE;
 use lanternfall_model::{MS, Map, Micros, NodeId, SECOND};
 
 /// When load overtakes the whole cluster, the other nodes' reports of it come within this time.
@@ -27,15 +26,15 @@ const SHARD_REST: Micros = 2 * SECOND;
 const LOAN_HOLD: Micros = 60 * SECOND;
 const LOAN_HOLD_MIN: Micros = 5 * SECOND;
 const NEARLY_FULL_PERCENT: u64 = 70;
-/// Counted CPU leaves out a slow machine's slowness, so a node that suffers is relieved from this little.
+/// Counted CPU leaves out a slow machine's slowness, so a node whose work is late is relieved from this little.
 const SUFFERING_PERCENT_MIN: u64 = 10;
 
 #[derive(Default)]
 pub struct Heat {
     /// Since when each of these nodes has been over its limit.
     pub over_since: Map<NodeId, Micros>,
-    /// When each machine last lent or borrowed for heat. Work waits on both for a while, though neither is slow.
-    pub stirred_at: Map<String, Micros>,
+    /// When each node last lent or borrowed for heat. Work waits on both for a while, though neither is slow.
+    pub stirred_at: Map<NodeId, Micros>,
 }
 
 impl Heat {
@@ -52,8 +51,8 @@ fn helps(cpu: u64, part: u64, other: u64) -> bool {
 
 impl Draft<'_> {
     fn is_suffering(&self, node: usize) -> bool {
-        let Carrier { strain, cpu, .. } = self.survey.nodes[node];
-        (strain.is_full || strain.delay >= LATE || cpu >= self.survey.resources.core) && !self.is_swamped()
+        let carrier = &self.survey.nodes[node];
+        (carrier.is_strained() || carrier.cpu >= self.survey.resources.core) && !self.is_swamped()
     }
 
     fn is_urgent(&self, node: usize) -> bool {
@@ -64,7 +63,10 @@ impl Draft<'_> {
     /// The most that the node may carry, and what it is relieved to.
     fn limits_of(&self, node: usize) -> (u64, u64) {
         let survey = &self.survey;
-        let low = (survey.mean_cpu * 23 / 20).max(survey.resources.core * SUFFERING_PERCENT_MIN / 100);
+        // A node also refuses what waits in one object's queue, which says nothing of its CPU.
+        let is_late = survey.nodes[node].strain.delay > survey.calm_delay();
+        let least = if is_late { survey.resources.core * SUFFERING_PERCENT_MIN / 100 } else { survey.cpu_floor() };
+        let low = (survey.mean_cpu * 23 / 20).max(least);
         if self.is_suffering(node) { (low, low) } else { (survey.cpu_limit(), survey.cpu_ease()) }
     }
 
@@ -131,10 +133,7 @@ impl Draft<'_> {
     }
 
     fn stir(&mut self, nodes: [usize; 2]) {
-        for node in nodes {
-            let address = self.survey.machines[self.survey.nodes[node].machine].address;
-            self.planner.heat.stirred_at.insert(address.into(), self.survey.now);
-        }
+        self.planner.heat.stirred_at.extend(nodes.map(|node| (self.survey.nodes[node].id, self.survey.now)));
     }
 
     fn is_ripe(&self, at: usize) -> bool {

@@ -5,16 +5,18 @@
 //! to do, so they pass some of their own shards on to theirs.
 //!
 //! A loan must not swamp its borrower. A machine that waits because it does more than others shows what is too much for them
-//! too, so it lends only what leaves the borrower with less than it had. One that is slow in itself may load a borrower further.
+//! too, so it lends only what leaves the borrower with less than it had. One that is slow in itself may load a borrower further,
+//! as far as the borrowing node's thread has time for it and `heat` would not pass it on.
 //!
 //! A machine that has lent its shards is calm whether or not it is still slow, and only its work can tell. So it gets them
-//! back a few at a time, and waits twice as long after each relapse.
+//! back a few at a time, and waits twice as long after each relapse. Most slowness passes in seconds, so it does not stand idle
+//! while others suffer: after a short calm it takes shards from any node that is late or refuses work.
 
 use super::Loan;
 use super::draft::Draft;
 use super::survey::{Machine, Survey};
 use crate::intake::LATE;
-use lanternfall_model::{MS, Map, Micros, SECOND};
+use lanternfall_model::{MS, Map, Micros, NodeId, SECOND};
 use std::cmp::Reverse;
 
 /// It takes this many machines to tell which is the odd one.
@@ -32,6 +34,8 @@ const WAKE: Micros = 5 * SECOND;
 const RETURN_INTERVAL: Micros = 5 * SECOND;
 const FIRST_HOLD: Micros = 60 * SECOND;
 const HOLD_MAX: Micros = 32 * FIRST_HOLD;
+/// After this part of its hold, a calm machine helps those that suffer.
+const PROBATION_PART: u64 = 30;
 /// A machine gets this part of its shards back at a time, and borrows no more than this part for long.
 const PART: usize = 8;
 /// With less CPU than about a hundred requests a second take, moving a machine's shards would help no one.
@@ -68,7 +72,20 @@ struct Lender {
     stage: Stage,
 }
 
+impl Lender {
+    fn may_help(&self, now: Micros) -> bool {
+        self.stage == Stage::Recalled || now >= self.slow_at + self.hold / PROBATION_PART
+    }
+}
+
 impl Slowness {
+    /// The machine is given a shard. If it is slow again after that, it has relapsed.
+    pub fn note_gain(&mut self, address: &str) {
+        if let Some(lender) = self.lenders.get_mut(address).filter(|it| it.stage == Stage::Lending) {
+            lender.stage = Stage::Returning;
+        }
+    }
+
     /// For a new director.
     pub fn recall(&mut self, address: &str, now: Micros) {
         let lender = Lender { stepped_at: now, slow_at: now, hold: FIRST_HOLD, stage: Stage::Recalled };
@@ -104,10 +121,16 @@ impl Draft<'_> {
         self.survey.now < self.planner.slowness.swamped_until
     }
 
-    /// Whether a machine must get no shard but from `relieve_slow_machines`. An urgent need does not wait on a mere guess.
+    /// Whether a machine must get no shard but from `restore`. An urgent need does not wait for the whole of its hold.
     pub fn is_shunned(&self, machine: usize, is_urgent: bool) -> bool {
         let lender = self.planner.slowness.lenders.get(self.survey.machines[machine].address);
-        lender.is_some_and(|lender| !(is_urgent && lender.stage == Stage::Recalled))
+        lender.is_some_and(|lender| !(is_urgent && lender.may_help(self.survey.now)))
+    }
+
+    /// Whether this director has had the machine lend for its own slowness.
+    fn has_lent(&self, machine: usize) -> bool {
+        let lender = self.planner.slowness.lenders.get(self.survey.machines[machine].address);
+        lender.is_some_and(|lender| lender.stage != Stage::Recalled)
     }
 
     /// What a machine has passed on for a slow one stays away while it has its share, since the slow one may relapse.
@@ -115,7 +138,7 @@ impl Draft<'_> {
         let (machine, mean) = (self.survey.nodes[self.home_of(at)].machine, self.survey.mean_cpu);
         self.loan_of(at) == Some(Loan::ForSlowness)
             && !self.planner.slowness.lenders.is_empty()
-            && !self.is_shunned(machine, true)
+            && !self.has_lent(machine)
             && self.survey.cpu_per_node(machine, 0) >= (mean - mean / 32).max(CPU_MIN)
     }
 
@@ -127,16 +150,20 @@ impl Draft<'_> {
     /// One that has lent, or that refuses work, needs less to count as slow.
     fn is_slow(&self, machine: usize, lent: &[usize]) -> bool {
         let (survey, it) = (&self.survey, &self.survey.machines[machine]);
-        let is_known = it.is_pressed || self.is_shunned(machine, true);
-        // `heat` has the first try at a machine that is only busy.
-        let is_hot = |node: &usize| {
-            self.planner.heat.over_since.get(&survey.nodes[*node].id).is_some_and(|at| survey.now < *at + WAKE)
+        let is_known = it.is_pressed || self.has_lent(machine);
+        // The machine's delay is that of its middle node, so only what most of its nodes share can explain it.
+        let have_most_lately = |times: &Map<NodeId, Micros>| {
+            let is_recent =
+                |node: &&usize| times.get(&survey.nodes[**node].id).is_some_and(|at| survey.now < *at + WAKE);
+            2 * it.nodes.iter().filter(is_recent).count() > it.nodes.len()
         };
+        // `heat` has the first try at a machine that is only busy.
+        let is_busy = survey.cpu_per_node(machine, 0) > survey.mean_cpu * BUSY_PERCENT / 100;
         it.strain.delay > if is_known { survey.calm_delay() } else { survey.slow_delay() }
             && self.cpu_with(machine, lent) >= CPU_MIN
             && !survey.does_more_than(it, HOT_PERCENT)
-            && !(survey.cpu_per_node(machine, 0) > survey.mean_cpu * BUSY_PERCENT / 100 && it.nodes.iter().any(is_hot))
-            && !self.planner.heat.stirred_at.contains_key(it.address)
+            && !(is_busy && have_most_lately(&self.planner.heat.over_since))
+            && !have_most_lately(&self.planner.heat.stirred_at)
     }
 
     pub fn relieve_slow_machines(&mut self) {
@@ -157,14 +184,13 @@ impl Draft<'_> {
             let suspected_at =
                 (can_compare && self.is_slow(machine, lent)).then(|| suspects.get(address).map_or(now, |at| *at));
             self.planner.slowness.suspects.extend(suspected_at.map(|at| (address.into(), at)));
-            let is_unwell = suspected_at.is_some() || self.is_swamped();
-            if let Some(lender) = self.planner.slowness.lenders.get_mut(address).filter(|_| is_unwell) {
+            if let Some(lender) = self.planner.slowness.lenders.get_mut(address).filter(|_| suspected_at.is_some()) {
                 lender.slow_at = now;
             }
             match suspected_at {
-                _ if self.is_swamped() => {}
+                Some(_) if self.is_swamped() => {}
                 Some(at) => self.shed(machine, now - at),
-                None if self.has_borrowed_much(machine) => self.pass_on(machine),
+                None if self.has_borrowed_much(machine) && !self.is_swamped() => self.pass_on(machine),
                 None => self.restore(machine, lent),
             }
         }
@@ -185,9 +211,9 @@ impl Draft<'_> {
         let is_borrowed = |at: &usize| survey.nodes[self.home_of(*at)].machine != machine;
         let owned = survey.shards_of(machine).count();
         match survey.shards_of(machine).filter(is_borrowed).count() {
-            _ if strain.delay > 4 * survey.slow_delay() => owned,
-            _ if strain.delay > 2 * survey.slow_delay() => (3 * owned).div_ceil(4),
-            0 if strain.is_full => (3 * owned).div_ceil(4),
+            _ if strain.is_full && strain.delay > 4 * survey.slow_delay() => owned,
+            _ if strain.delay > 2 * survey.slow_delay() => owned.div_ceil(2),
+            0 if strain.is_full => owned.div_ceil(2),
             0 => owned.div_ceil(3),
             borrowed if *is_pressed => borrowed.max(owned / PART),
             borrowed => borrowed,
@@ -208,10 +234,7 @@ impl Draft<'_> {
         let [delay, usual] = [strain.delay, usual].map(|span| span as f64 / MS as f64);
         let cause = format!("machine {address} is slow: work waits {delay:.1} ms there and {usual:.1} ms on most");
         let is_busy = self.survey.does_more_than(&self.survey.machines[machine], BUSY_PERCENT);
-        // At a relapse it was calm with fewer a moment ago.
-        let has_relapsed = lender.is_some_and(|it| it.stage == Stage::Returning && now < it.stepped_at + 2 * WAKE);
-        let most_lent = if has_relapsed { self.survey.shards_of(machine).count().div_ceil(2) } else { usize::MAX };
-        for _ in 0..self.excess(machine).min(most_lent) {
+        for _ in 0..self.excess(machine) {
             let (own, most) =
                 (self.survey.cpu_per_node(machine, 0), self.survey.mean_cpu * HOT_PERCENT / 100 + CPU_MIN);
             let most = if is_busy { most.min(own - own / 32) } else { most };
@@ -257,8 +280,10 @@ impl Draft<'_> {
             let (other, cpu) = (&survey.machines[node.machine], survey.cpu_per_node(node.machine, shard.cpu));
             let is_able = other.strain.delay <= survey.calm_delay()
                 && !other.is_pressed
-                && !self.is_shunned(node.machine, false)
+                && !self.is_shunned(node.machine, survey.machines[machine].is_pressed)
                 && cpu <= most
+                && node.cpu + shard.cpu <= survey.cpu_limit()
+                && node.busy + survey.time_for(shard.cpu) <= SECOND
                 && survey.has_room(borrower, shard.bytes);
             let burden = (survey.cpu_per_node(node.machine, 0) + CPU_MIN) * (other.strain.delay + survey.calm_delay());
             is_able.then_some(((burden, Reverse(survey.nodes[shard.carrier].cpu), node.cpu), at, borrower))
@@ -272,13 +297,14 @@ impl Draft<'_> {
             (self.survey.now, self.survey.machines[machine].address, self.cpu_with(machine, lent));
         let Some(lender) = self.planner.slowness.lenders.get(address) else { return };
         let has_waited = now >= lender.slow_at + lender.hold || (lender.stage == Stage::Recalled && cpu < CPU_MIN);
-        if !has_waited || now < lender.stepped_at + RETURN_INTERVAL {
-            return;
-        }
-        let is_over = now >= lender.stepped_at + lender.hold;
+        let is_due = has_waited && now >= lender.stepped_at + RETURN_INTERVAL;
+        let may_help = lender.may_help(now) && now >= lender.stepped_at + STEP_INTERVAL;
+        let is_over = is_due && now >= lender.stepped_at + lender.hold;
         let (mut count, most) = (0, (self.survey.shards_of(machine).count() + lent.len()).div_ceil(PART));
         for &at in lent {
-            if count < most && self.loan_of(at).is_some() && !self.is_kept_away(at) && self.fits_home(at) {
+            let is_wanted = (is_due && !self.is_kept_away(at))
+                || (may_help && self.survey.nodes[self.survey.shards[at].carrier].is_strained());
+            if count < most && self.loan_of(at).is_some() && is_wanted && self.fits_home(at) {
                 self.give_back(at, &format!("machine {address} has been calm"));
                 count += 1;
             }
@@ -286,7 +312,6 @@ impl Draft<'_> {
         let lenders = &mut self.planner.slowness.lenders;
         if let Some(lender) = lenders.get_mut(address).filter(|_| count > 0) {
             lender.stepped_at = now;
-            lender.stage = if lender.stage == Stage::Recalled { Stage::Recalled } else { Stage::Returning };
         } else if is_over {
             lenders.remove(address);
         }

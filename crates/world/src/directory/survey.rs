@@ -21,9 +21,17 @@ pub struct Carrier {
     /// It has reported lately, stays in the cluster, answers its groups and takes the shards that prefer it.
     pub is_present: bool,
     pub cpu: u64,
+    /// Its `Strain::busy`, with that of the shards that this plan has given it.
+    pub busy: Micros,
     pub bytes: u64,
     /// Positions in the map.
     pub shards: Vec<usize>,
+}
+
+impl Carrier {
+    pub fn is_strained(&self) -> bool {
+        self.strain.is_full || self.strain.delay >= LATE
+    }
 }
 
 #[derive(Default)]
@@ -69,7 +77,12 @@ fn middle(strains: &[Strain]) -> Strain {
         let mut values = Vec::from_iter(strains.iter().map(value));
         if values.is_empty() { 0 } else { *values.select_nth_unstable((strains.len() - 1) / 2).1 }
     };
-    Strain { delay: of(|it| it.delay), work_per_s: of(|it| it.work_per_s), is_full: of(|it| it.is_full.into()) == 1 }
+    Strain {
+        delay: of(|it| it.delay),
+        work_per_s: of(|it| it.work_per_s),
+        is_full: of(|it| it.is_full.into()) == 1,
+        busy: of(|it| it.busy),
+    }
 }
 
 fn position(map: &ShardMap, node: NodeId) -> Option<usize> {
@@ -86,8 +99,8 @@ impl<'a> Survey<'a> {
                 machines.len() - 1
             });
             let strain = planner.heard.get(&node.id).filter(|heard| is_recent(heard.at)).map(|heard| heard.strain);
-            let is_present = strain.is_some();
-            Carrier { id: node.id, machine, strain: strain.unwrap_or_default(), is_present, ..Carrier::default() }
+            let (is_present, strain) = (strain.is_some(), strain.unwrap_or_default());
+            Carrier { id: node.id, machine, strain, is_present, busy: strain.busy, ..Carrier::default() }
         }));
         let mut absent = [&map.plan.draining[..], &map.plan.down].concat();
         let shards = Vec::from_iter(map.shards.iter().enumerate().map(|(at, shard)| {
@@ -155,6 +168,7 @@ impl<'a> Survey<'a> {
     /// Counts the shard at this position for another node.
     pub fn shift(&mut self, at: usize, to: usize) {
         let Weight { cpu, bytes, carrier, .. } = self.shards[at];
+        self.nodes[to].busy += self.time_for(cpu);
         let from = &mut self.nodes[carrier];
         from.shards.retain(|it| *it != at);
         from.cpu -= cpu;
@@ -166,6 +180,11 @@ impl<'a> Survey<'a> {
         node.bytes += bytes;
         self.machines[node.machine].cpu += cpu;
         self.shards[at].carrier = to;
+    }
+
+    /// How much of each second this much counted CPU takes on a usual node. The count can be a fifth of the time.
+    pub fn time_for(&self, cpu: u64) -> Micros {
+        cpu * self.usual.busy / self.mean_cpu.max(1)
     }
 
     /// A node that uses under a quarter of its core harms no one, however it compares.

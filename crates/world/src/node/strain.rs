@@ -60,6 +60,7 @@ pub struct StrainGauge {
     /// Since when every step has left work undone.
     behind_since: Option<Micros>,
     work: u64,
+    step_time: Micros,
     /// The node's requests and refusals when the window began.
     counted: (u64, u64),
     window_began: Micros,
@@ -92,6 +93,12 @@ impl StrainGauge {
         }
     }
 
+    /// `took` is by the real clock.
+    #[inline]
+    pub fn note_step_time(&mut self, took: Micros) {
+        self.step_time += took;
+    }
+
     /// `work` is in the engine's units. Says whether it is time to end the window.
     pub fn end_step(&mut self, now: Micros, work: u64, has_work_left: bool) -> bool {
         self.work += work;
@@ -116,6 +123,7 @@ impl StrainGauge {
             delay: self.delays.into_iter().min().unwrap_or(0),
             work_per_s: (self.strain.work_per_s + std::mem::take(&mut self.work) * SECOND / span) / 2,
             is_full: now < self.full_until,
+            busy: self.strain.busy.midpoint(std::mem::take(&mut self.step_time).min(span) * SECOND / span),
         };
         if now >= self.spell_began + MEMORY {
             self.spell_began = now;
@@ -129,7 +137,7 @@ impl Strain {
     /// Whether the director should hear of it before the next report is due.
     pub fn differs_from(&self, reported: &Strain) -> bool {
         let (least, most) = (self.delay.min(reported.delay), self.delay.max(reported.delay));
-        most > least * 9 / 8 + MS || self.is_full != reported.is_full
+        most > least * 9 / 8 + MS || self.is_full != reported.is_full || self.busy.abs_diff(reported.busy) > SECOND / 6
     }
 }
 

@@ -37,6 +37,10 @@ impl TimeShares {
         (self.step_began, self.is_in_wake) = (real_time, now < self.wake_until);
     }
 
+    pub fn spent_in_step(&self, real_time: Micros) -> Micros {
+        real_time.saturating_sub(self.step_began)
+    }
+
     /// A shard that this node keeps has a new owner, so what waited for it is about to run and be logged.
     pub fn note_takeover(&mut self, now: Micros) {
         (self.wake_until, self.is_in_wake) = (now + TAKEOVER_WAKE, true);

@@ -1,10 +1,11 @@
 //! The planner alone, against shards that do at once whatever the map says.
 
 mod costs;
+mod hosts;
 mod model;
 
 use super::*;
-use lanternfall_model::{NodeInfo, Set, ShardInfo, VOTERS};
+use lanternfall_model::{MS, NodeInfo, Set, ShardInfo, VOTERS};
 
 pub fn node(id: NodeId, machine: u32, zone: u32) -> NodeInfo {
     let (machine, zone) = (format!("m{machine}"), format!("z{zone}"));
@@ -210,7 +211,7 @@ impl Fleet {
             let (owned, capacity) = (self.owned(machine) as f64, self.capacities[machine]);
             let delay = 1_000.0 / (1.0 - owned / capacity).max(0.01) * (0.7 + 0.6 * self.random.f64());
             let work_per_s = (1e6 * owned.min(capacity)) as u64;
-            let strain = Strain { delay: delay as Micros, work_per_s, is_full: owned > capacity };
+            let strain = Strain { delay: delay as Micros, work_per_s, is_full: owned > capacity, busy: 0 };
             let own = self.map.shards.iter().filter(|shard| shard.members[0] == node);
             let shards = own
                 .map(|shard| settled(&self.map, shard, self.requests_per_s * self.weight(shard.id) as u32))
@@ -263,6 +264,26 @@ fn a_slow_machine_lends_shards_at_once_seldom_tries_for_more_and_gets_them_back_
     fleet.capacities[5] = 24.0;
     fleet.run(2_100);
     assert_eq!(owned(&fleet.map, |_| 1), [4; 64]);
+}
+
+#[test]
+fn refusals_with_no_delay_make_no_lightly_loaded_node_hot() {
+    let loans = [MS, 100 * MS].map(|delay| {
+        let (map, mut planner) =
+            (ShardMap::founding((1..=5).map(|id| node(id, id, 0)).collect(), 2), Planner::default());
+        for now in (1..=3).map(|second| second * SECOND) {
+            for id in 1..=5 {
+                let own = map.shards.iter().filter(|shard| shard.members[0] == id);
+                let shards = own.map(|shard| settled(&map, shard, if id == 3 { 5_500 } else { 500 })).collect();
+                let strain =
+                    if id == 3 { Strain { delay, is_full: true, ..Strain::default() } } else { Strain::default() };
+                planner.hear(id, Report { shards, strain, ..Report::default() }, &map, now);
+            }
+            planner.next_map(&map, now);
+        }
+        planner.decisions.len()
+    });
+    assert!(loans[0] == 0 && loans[1] > 0, "{loans:?}");
 }
 
 #[test]
