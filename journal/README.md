@@ -81,7 +81,7 @@ One page for each design decision: the problem, the options with their numbers, 
 - [The directory](directory.md), and [maps as changes](map-changes.md)
 - [Placing shards by cost](placement.md)
 - [Where a failover's time goes](failover-phases.md)
-- [Slow machines](slow-machines.md), and [those that return](returning-machine.md)
+- [Slow machines](slow-machines.md), [hosts that withhold cores](slow-hosts.md), and [machines that return](returning-machine.md)
 
 ## The network
 

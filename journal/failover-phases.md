@@ -44,7 +44,7 @@ The first round lost a fifth of its CPU to the host, and every cluster refused r
 The start commit shared its machine with overloaded clusters, and lost more CPU to the host, so its row is no fair comparison.
 Putting the backlog first shortened its single requests, but a write or call then waits in the heir's own shards. So the turns stay as they were.
 
-The last three rows also hurried loads 108 ms before the election under any lease. That was dropped, since a pause of an idle owner then has all its shards loaded at once, and no gain was measured.
+The last three rows also hurried loads 108 ms before the election under any lease. That was dropped, since a pause of an idle owner then has all its shards loaded at once, and no gain was measured. The code of these trials was not kept.
 
 ## With placement by cost
 
