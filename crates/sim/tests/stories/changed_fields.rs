@@ -2,11 +2,11 @@
 
 use crate::world::{World, seeds, world_of};
 use lanternfall_client::session::Event;
-use lanternfall_client::{Progress, RegionUpdate};
-use lanternfall_model::protocol::{Op, Write};
+use lanternfall_client::{Call, Progress, RegionUpdate};
+use lanternfall_model::protocol::{Op, Supply, ToClient, ToNode, Write};
 use lanternfall_model::streams::Cursor;
-use lanternfall_model::{MS, Name, Packed, Principal, Role, SECOND, region_of};
-use lanternfall_sim::cluster::{ClientIndex, Fate, create_op};
+use lanternfall_model::{Items, MS, Name, Packed, Principal, Role, SECOND, region_of, wire};
+use lanternfall_sim::cluster::{Address, ClientIndex, Crash, Fate, Packet, create_op};
 use lanternfall_sim::copies;
 use lanternfall_sim::{Cluster, Setup};
 use lanternfall_world::PeerMessage;
@@ -303,4 +303,71 @@ fn a_cursor_of_another_reader_or_region_or_of_the_future_skips_nothing() {
         let client = hall.resume(Principal::operator(), &region, Some(cursor));
         assert_eq!(hall.heard(client).0.len(), spawns, "{cursor:?}");
     }
+}
+
+#[test]
+fn a_cursor_does_not_cover_an_object_whose_delete_is_then_lost() {
+    let mut hall = Hall::new();
+    let region = region_of(&hall.large).to_string();
+    let doomed = format!("{region}:doomed");
+    hall.cluster.create(&doomed, None, json!({}), &[]).unwrap();
+    hall.set_n(1);
+    let reader = hall.cluster.add_client(Principal::operator(), false);
+    hall.cluster.run_for(SECOND);
+
+    // The followers confirm the owner for the stream, and never hear of the delete.
+    (2..=5).for_each(|node| hall.cluster.network.slow_one_way(node, 1, 60 * MS));
+    hall.cluster.resume_region(reader, 1, &region, None);
+    hall.cluster.run_for(30 * MS);
+    let is_lost = |packet: &Packet| packet.is_between_nodes() && packet.from == Address::Node(1);
+    hall.cluster.intercept(move |packet| if is_lost(packet) { Fate::Stall } else { Fate::Pass });
+    hall.cluster.submit(0, Call::new(&doomed, Op::Delete).timeout_ms(100));
+    hall.cluster.run_for(120 * MS);
+    assert_eq!(hall.heard(reader).0, ["large"]);
+
+    hall.cluster.crash(1, Crash::PowerLoss);
+    hall.cluster.run_for(3 * SECOND);
+    hall.cluster.get(&doomed).unwrap();
+    assert_eq!(hall.heard(reader).0, ["large", "doomed"]);
+}
+
+/// A client asks like this if an upgrade is finished between its two questions.
+#[test]
+fn a_follower_that_asks_again_in_the_later_form_gets_true_inventories() {
+    let Hall { mut cluster, large, .. } = Hall::new();
+    let (client, shard, heard) = (0, cluster.map().shard_of(&large).id, Rc::new(Cell::new(0)));
+    let noted = heard.clone();
+    cluster.observe(move |packet| {
+        if packet.to == Address::Client(client)
+            && let Some(ToClient::Owner { reign, .. }) = packet.messages().first()
+        {
+            noted.set(*reign);
+        }
+    });
+    cluster.send_raw(client, 1, wire::encode(&ToNode::Locate { shard }));
+    cluster.run_for(20 * MS);
+    let (reign, ids) = (heard.get(), vec![large.clone()]);
+    cluster.send_raw(client, 1, wire::encode(&ToNode::Follow { shard, reign, number: 0, ids }));
+    cluster.follow(client, &large);
+    cluster.run_for(SECOND);
+
+    let one = || Items::of([("kind-of-item-7", 1)]);
+    cluster.host_mut(1).disk_slowness = 50 * MS;
+    let mint = cluster.begin(&large, Op::Supply(Box::new(Supply { mint: one(), ..Supply::default() })));
+    cluster.run_for(20 * MS);
+    // The first view of this one keeps the other's back, until after the mint has been published.
+    let sibling = Name::from(format!("{}:sibling", region_of(&large)));
+    cluster.begin(&sibling, create_op(None, json!({}), &[]));
+    cluster.run_for(10 * MS);
+    let ids = vec![sibling, large.clone()];
+    cluster.send_raw(client, 1, wire::encode(&ToNode::FollowChanges { shard, reign, number: 0, ids }));
+    cluster.wait(mint).unwrap();
+    cluster.run_for(200 * MS);
+    cluster.call(&large, Op::Supply(Box::new(Supply { burn: one(), ..Supply::default() }))).unwrap();
+    cluster.run_for(200 * MS);
+    let counts = cluster.followed(client).iter().filter_map(|(_, event)| match event {
+        Event::View { object: Some(view), .. } => Some(view.items.count(b"kind-of-item-7")),
+        _ => None,
+    });
+    assert_eq!(Vec::from_iter(counts), [3, 4, 3]);
 }

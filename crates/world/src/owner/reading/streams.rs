@@ -363,8 +363,8 @@ impl Stream {
 
     /// Gives the client a new cursor, if it has been shown every saved change. An avatar's part has no use for one.
     /// Says whether it has put one off.
-    fn tell_of_cursor(&mut self, link: &mut Link) -> bool {
-        let is_level = matches!(self.stage, Stage::Listed(_) | Stage::Live)
+    fn tell_of_cursor(&mut self, books: &Books, link: &mut Link) -> bool {
+        let is_level = (matches!(self.stage, Stage::Live) || self.has_saved_listing(books))
             && self.within.is_none()
             && self.marked.is_empty()
             && self.kept_back.is_empty();
@@ -426,8 +426,12 @@ impl Stream {
         !self.marked.is_empty() && self.paused_at.is_none()
     }
 
-    fn can_sync(&self, books: &Books, now: Micros) -> bool {
+    fn has_saved_listing(&self, books: &Books) -> bool {
         matches!(self.stage, Stage::Listed(revision) if revision <= books.saved_revision())
+    }
+
+    fn can_sync(&self, books: &Books, now: Micros) -> bool {
+        self.has_saved_listing(books)
             && self.marked.is_empty()
             && self.unlisted.is_empty()
             && !self.kept_back.has_overdue(now)
@@ -768,7 +772,7 @@ impl Streams {
             let is_listing = stream.list(&self.index, listing_end, books, link);
             let is_behind = stream.show_marked(end, books, link);
             stream.lines.pressing().iter().for_each(|id| stream.move_line(id, books, link));
-            let owes_cursor = stream.tell_of_cursor(link);
+            let owes_cursor = stream.tell_of_cursor(books, link);
             if stream.can_sync(books, link.now) {
                 stream.stage = Stage::Live;
                 stream.tell(News::Synced, link);
