@@ -45,7 +45,7 @@ One page for each design decision: the problem, the options with their numbers, 
 - [The check of sleeps](check-of-sleeps.md) at deploy, which replaced [the trace and second looks](second-looks.md)
 - [Stored handlers that the check refuses](barred-handlers.md) fail before they do anything
 - [Surviving a crash](handler-replay.md) by replaying inputs
-- [Failed sends, timers and watches](failed-deliveries.md), and [handlers that end half-way](half-done-handlers.md)
+- [Failed sends, timers and watches](failed-deliveries.md), [handlers that end half-way](half-done-handlers.md), and why one can still [give up for room](giving-up-for-room.md)
 - [`_init`, timers and watches](timers.md), and [timers that make up a stop](catching-up.md)
 - [One mark for a shard's ticks](marked-ticks.md)
 - [Upgrades, and starts that fail](upgrades.md)

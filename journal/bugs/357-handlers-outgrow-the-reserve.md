@@ -2,7 +2,7 @@
 
 **A rule.** A handler that cannot wait for room [says `had_effect`, and is listed](../half-done-handlers.md).
 
-The rest of this page is of 7cc21189. A handler now waits for room for its own turns, and for its writes, calls and trades. It still gives up where waiting would hang others or put writes out of order. No fix is left to try: see [What is left](#what-is-left).
+The rest of this page is of 7cc21189. A handler now waits for room for its own turns, and for its writes, calls and trades. It still gives up where waiting would hang others or put writes out of order. [Giving up for room](../giving-up-for-room.md) has the cases that remain in 0.4.0.
 Found while fixing bug 356.
 
 ## How it showed

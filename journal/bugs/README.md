@@ -588,7 +588,7 @@ Up to 94 they are the bugs of 62b93f0, ranked within their kinds. Those from 100
 | [6500](6500-a-quoted-key-pays-twice.md) | A key in quotes was another key, and `If-Match` was ignored | Fixed |
 | [6501](6501-a-base-urls-path-is-dropped.md) | Python and the console dropped the path of a base URL, and wrote to another world | Fixed |
 | [6502](6502-undefined-names-an-avatar.md) | TypeScript turned `undefined` into an id | Fixed |
-| [6102](6102-anothers-full-share-ends-a-paid-handler.md) | Another creator's full share ended a paid handler | Fixed |
+| [6102](6102-anothers-full-share-ends-a-paid-handler.md) | Another creator's full share ended a paid handler | Partly fixed |
 | [6400](6400-one-pause-stops-a-world-of-watches.md) | One pause stopped a world of many watches | Fixed |
 | [6401](6401-a-stand-in-answers-late.md) | A member that stood in answered only when it was next asked | Fixed |
 | [6200](6200-a-spawn-stays-on-a-deleted-script.md) | A spawn stayed on its creator's deleted script | Fixed |
@@ -639,3 +639,5 @@ Up to 94 they are the bugs of 62b93f0, ranked within their kinds. Those from 100
 | [9900](9900-a-call-behind-a-reader-is-passed.md) | A client's event with no avatar is passed by its later ones, while a reader keeps its call back | Open |
 | [10400](10400-a-full-queue-at-one-object-passes-for-heat.md) | A full queue at one object made a lightly loaded node lend a shard | Fixed |
 | [10401](10401-loans-swamp-their-borrowers.md) | A slow machine's loans swamped their borrowers, while it stood idle | Fixed |
+| [10600](10600-a-cursor-covers-a-lost-delete.md) | A stream's cursor covered an object that it had never shown | Fixed |
+| [10601](10601-a-follower-keeps-an-old-count.md) | A follower kept an old count of items after an upgrade's finish | Fixed |
