@@ -125,3 +125,7 @@ This takes twelve servers and four drivers, and tries the switch at a higher pri
 ## 8. Does the city load and run on 32 machines now?
 
 This repeats question 2, with 32 servers of four cores and two nodes, and five drivers. It then rolls the frozen city from 0.3.0 to this build under load.
+
+## 9. Can a one-core machine carry the brief's 10,000 events a second?
+
+There the node, the switch and the tunnel share one core, and the beat is as long as that core needs. This takes 121 such servers and four drivers, before a thousand are tried.
