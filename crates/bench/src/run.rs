@@ -11,6 +11,7 @@ use crate::meeting::{Meeting, Sums};
 use crate::metrics::{self, Scraper};
 use crate::report::{EVENTS_HANDLED, Report};
 use crate::sessions;
+use crate::sessions::Territories;
 use crate::tally::Tally;
 use crate::workload::{self, Outline, Place, Scripts};
 use anyhow::{Context, Result, ensure};
@@ -63,6 +64,8 @@ pub struct Settings {
     pub objects: Option<u64>,
     /// Of all parts together.
     pub clients: Option<usize>,
+    /// Whether the threads' sessions share the machines out.
+    pub is_one_client: bool,
     pub creators: Option<u64>,
     /// Of all parts together.
     pub rate: f64,
@@ -83,7 +86,11 @@ pub struct Settings {
 impl Settings {
     /// This part's threads, and its clients, of which each thread has at least one.
     fn threads_and_clients(&self, outline: &Outline) -> Result<(usize, usize)> {
-        let clients = self.clients.or(outline.clients).map(|all| share_of(all, self.part.index, self.part.count));
+        let clients = self
+            .clients
+            .or(outline.clients)
+            .filter(|_| !self.is_one_client)
+            .map(|all| share_of(all, self.part.index, self.part.count));
         let per_lane =
             if clients.is_some_and(|it| it > FEW_CLIENTS) { RATE_PER_LANE_OF_CLIENTS } else { RATE_PER_LANE };
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
@@ -168,7 +175,10 @@ async fn conduct(settings: &Settings) -> Result<Report> {
 
     let schedule = settings.schedule(&outline);
     let began_unix_ms = UNIX_EPOCH.elapsed()?.as_millis() as u64 + schedule.warm_ms as u64;
-    let driving = lanes.each(async move |lane| drive(lane, schedule, bystanders).await);
+    let firsts = lanes.each(async |lane| Ok(lane.clients[0].clone())).await?;
+    let territories =
+        Some(firsts).filter(|_| settings.is_one_client).map(|all| Arc::new(Territories::new(all, map.clone())));
+    let driving = lanes.each(async move |lane| drive(lane, schedule, bystanders, territories.as_deref()).await);
     let (tallies, (mut servers, client_cpu_s)) = tokio::try_join!(driving, observe(&scraper, schedule))?;
     let mut tally = Tally::new(outline.streams.len(), settings.seconds);
     tallies.iter().for_each(|lane| tally.add(lane));
@@ -191,7 +201,7 @@ async fn conduct(settings: &Settings) -> Result<Report> {
         reused_objects: filled["reused"] as u64,
         scripts: script_count,
         creators: creators.count(),
-        clients,
+        clients: if settings.is_one_client { 1 } else { clients },
         deploy_s,
         fill_s,
         began_unix_ms,

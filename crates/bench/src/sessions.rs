@@ -3,14 +3,43 @@
 use anyhow::{Context, Result};
 use lanternfall_client::{Call, Client, ClusterFile, Pipeline};
 use lanternfall_model::protocol::{Op, Outcome};
+use lanternfall_model::{Map, NodeId, ShardMap};
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
+use std::sync::Arc;
 
 /// One `Pipeline` over many clients. Sending and hearing cost nothing for a client that has no part in them.
 pub struct Sessions<'a> {
     clients: &'a [Client],
+    territories: Option<&'a Territories>,
     pipeline: Pipeline,
-    /// The client whose calls the pipeline has buffered.
-    current: usize,
+    /// The calls since the last flush, each with its session and its tag.
+    buffered: Vec<(usize, u64, Call)>,
+}
+
+/// The sessions of all of a driver's threads, each of which speaks to its own share of the machines. Together they send
+/// each shard as few and as large batches as one client would.
+pub struct Territories {
+    clients: Vec<Client>,
+    /// It stays for the whole run, so that an object keeps its session and its order.
+    map: Arc<ShardMap>,
+    by_home: Map<NodeId, usize>,
+}
+
+impl Territories {
+    pub fn new(clients: Vec<Client>, map: Arc<ShardMap>) -> Territories {
+        let mut nodes = Vec::from_iter(&map.nodes);
+        nodes.sort_by_key(|node| (node.cell, &node.address));
+        let machines = Vec::from_iter(nodes.chunk_by(|one, other| one.address == other.address));
+        let mut by_home = Map::default();
+        for (at, machine) in machines.iter().enumerate() {
+            by_home.extend(machine.iter().map(|node| (node.id, at * clients.len() / machines.len())));
+        }
+        Territories { clients, map, by_home }
+    }
+
+    fn session_of(&self, call: &Call) -> usize {
+        self.by_home[&self.map.shard_of(&call.object).members[0]]
+    }
 }
 
 /// Opens `count` more sessions.
@@ -35,22 +64,34 @@ fn session_of(call: &Call, sessions: usize) -> usize {
     (BuildHasherDefault::<DefaultHasher>::new().hash_one(sender.as_bytes()) % sessions as u64) as usize
 }
 
-impl Sessions<'_> {
-    pub fn of(clients: &[Client]) -> Sessions<'_> {
-        Sessions { clients, pipeline: clients[0].pipeline(), current: 0 }
+impl<'a> Sessions<'a> {
+    pub fn of(own: &'a [Client], territories: Option<&'a Territories>) -> Sessions<'a> {
+        let clients = territories.map_or(own, |territories| &territories.clients);
+        Sessions { clients, territories, pipeline: own[0].pipeline(), buffered: Vec::new() }
     }
 
     pub fn submit(&mut self, tag: u64, call: Call) {
-        let at = session_of(&call, self.clients.len());
-        if at != self.current {
-            self.flush();
-            self.current = at;
+        let session = match self.territories {
+            Some(territories) => territories.session_of(&call),
+            None => session_of(&call, self.clients.len()),
+        };
+        if self.clients.len() == 1 {
+            self.pipeline.submit(tag, call);
+        } else {
+            self.buffered.push((session, tag, call));
         }
-        self.pipeline.submit(tag, call);
     }
 
     pub fn flush(&mut self) {
-        self.pipeline.flush_to(&self.clients[self.current]);
+        self.buffered.sort_by_cached_key(|(session, ..)| *session);
+        let mut current = 0;
+        for (session, tag, call) in self.buffered.drain(..) {
+            if session != current {
+                self.pipeline.flush_to(&self.clients[std::mem::replace(&mut current, session)]);
+            }
+            self.pipeline.submit(tag, call);
+        }
+        self.pipeline.flush_to(&self.clients[current]);
     }
 
     pub fn in_flight(&self) -> usize {

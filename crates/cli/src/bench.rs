@@ -27,6 +27,11 @@ pub struct Args {
     /// Spread the load over this many sessions, from all parts together [default: the workload's own, or one a thread]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..))]
     clients: Option<u16>,
+    /// Let this part's threads share the machines out, so that its requests are batched as one client's would be
+    // It is off because a world has more clients than drivers. Turn it on to measure a large fleet with few of them.
+    // journal/first-fleets.md has what it gains.
+    #[arg(long, conflicts_with = "clients")]
+    one_client: bool,
     /// Deal the objects and scripts out to this many creators [default: the workload's own]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u64).range(1..1 << 32))]
     creators: Option<u64>,
@@ -108,6 +113,7 @@ pub fn run(args: Args) -> Result<()> {
             warm_up_s: args.warm_up,
             seed: args.seed,
             part: args.part,
+            is_one_client: args.one_client,
             threads: args.threads.map(usize::from),
             batch_ms: args.batch_ms,
             timeout_ms: args.timeout_ms,
