@@ -15,7 +15,7 @@ pub struct PacketHead {
     /// `sent` of the last packet that the sender had from the receiver, or 0; and how long ago that came.
     pub echo: Micros,
     pub echo_age: Micros,
-    /// The period of the sender's beat, or 0.
+    /// How far apart the sender's beats are, or 0.
     pub period: Micros,
     /// It carries more than acknowledgements, so its sender gives the link up unless it hears something soon.
     pub wants_answer: bool,
