@@ -12,10 +12,6 @@ const LOOK_INTERVAL: Micros = 2 * SECOND;
 /// A favourite gets one frame in this many, and a count that two frames a second reach. Half of each keeps one.
 const ONE_IN: u64 = 12;
 const COUNT_MIN: u64 = 4;
-/// A machine that gets a frame in nearly every round fills a link of its own, whatever its share. There may be this many
-/// times as many of those.
-const FILLING_COUNT: u64 = 1_000;
-const FILLED_FACTOR: usize = 5;
 
 pub struct Favourites {
     pub machines: Vec<StationId>,
@@ -46,16 +42,14 @@ impl Favourites {
         let looks = (now - std::mem::replace(&mut self.looked_at, now)) / LOOK_INTERVAL;
         self.counts.values_mut().for_each(|count| *count >>= looks.min(63));
         self.counts.retain(|_, count| *count > 0);
-        let least = COUNT_MIN.max(self.counts.values().sum::<u64>() / ONE_IN).min(FILLING_COUNT);
+        let least = COUNT_MIN.max(self.counts.values().sum::<u64>() / ONE_IN);
         let weight = |(machine, count): (&StationId, &u64)| {
             let weight = if self.machines.contains(machine) { 2 * count } else { *count };
             (weight >= least && is_fit(*machine)).then_some((Reverse(weight), *machine))
         };
         let mut ranked = Vec::from_iter(self.counts.iter().filter_map(weight));
         ranked.sort_unstable();
-        let filled = ranked.partition_point(|(Reverse(weight), _)| *weight >= FILLING_COUNT);
-        ranked.truncate(filled.clamp(self.most, FILLED_FACTOR * self.most));
-        let mut chosen = Vec::from_iter(ranked.into_iter().map(|(_, machine)| machine));
+        let mut chosen = Vec::from_iter(ranked.into_iter().take(self.most).map(|(_, machine)| machine));
         chosen.sort_unstable();
         std::mem::replace(&mut self.machines, chosen) != self.machines
     }
