@@ -11,6 +11,8 @@ use lanternfall_model::{Micros, SECOND, Set};
 const LOOK_INTERVAL: Micros = SECOND;
 /// It keeps them until its rate falls to this share of the one at which it takes them.
 const KEPT_PERCENT: u64 = 60;
+/// A client that could fill this many links is too much for two switches to pass on, however large the grid is.
+const PAID_LINKS_MAX: usize = 7;
 /// A frame counts once more for each request that its size suggests.
 const REQUEST_BYTES: usize = 100;
 
@@ -38,7 +40,7 @@ impl Shortcuts {
         }
         let rate = std::mem::take(&mut self.frames) * SECOND / (now - std::mem::replace(&mut self.looked_at, now));
         let least = self.frames_per_s * if self.is_busy { KEPT_PERCENT } else { 100 };
-        let is_busy = 100 * rate >= least * topology.side() as u64;
+        let is_busy = 100 * rate >= least * topology.side().min(PAID_LINKS_MAX) as u64;
         std::mem::replace(&mut self.is_busy, is_busy) != is_busy
     }
 
