@@ -129,3 +129,8 @@ This repeats question 2, with 32 servers of four cores and two nodes, and five d
 ## 9. Can a one-core machine carry the brief's 10,000 events a second?
 
 There the node, the switch and the tunnel share one core, and the beat is as long as that core needs. This takes 121 such servers and four drivers, before a thousand are tried.
+
+## 10. Does the brief's test bed hold?
+
+On 121 one-core machines no request failed. A thousand have a grid of three dimensions, a map of 3,900 shards and hardly two requests in a bundle, which no smaller fleet shows with real CPU.
+This takes the most that can be had: 968 servers and 32 drivers. Ten servers, drawn at random, then crash.
