@@ -134,3 +134,5 @@ There the node, the switch and the tunnel share one core, and the beat is as lon
 
 On 121 one-core machines no request failed. A thousand have a grid of three dimensions, a map of 3,900 shards and hardly two requests in a bundle, which no smaller fleet shows with real CPU.
 This takes the most that can be had: 968 servers and 32 drivers. Ten servers, drawn at random, then crash.
+
+A thousand machines were refused, and 500 was the most on offer. So the run has 484 servers and 16 drivers, which still make three dimensions.
