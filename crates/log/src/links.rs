@@ -202,10 +202,19 @@ impl Links {
 
     /// The median round trip to the peers that have been heard lately, and the median of their worst delays.
     pub fn middle_peer(&self, now: Micros) -> (Option<Micros>, Option<Micros>) {
-        let heard = || self.links.values().filter(|link| link.clock.is_some_and(|(_, at)| now < at + MEMBER_SILENT));
+        let heard = || self.heard_lately(now);
         let mut round_trips = Vec::from_iter(heard().filter_map(|link| link.round_trip));
         let mut delays = Vec::from_iter(heard().map(|link| link.condition.worst_delay));
         (median(&mut round_trips), median(&mut delays))
+    }
+
+    /// The patience that the middle one of those peers asks for.
+    pub fn middle_patience(&self, now: Micros) -> Option<Micros> {
+        median(&mut Vec::from_iter(self.heard_lately(now).map(|link| link.condition.patience)))
+    }
+
+    fn heard_lately(&self, now: Micros) -> impl Iterator<Item = &Link> {
+        self.links.values().filter(move |link| link.clock.is_some_and(|(_, at)| now < at + MEMBER_SILENT))
     }
 
     pub fn condition(&self, node: NodeId) -> Condition {

@@ -22,6 +22,8 @@ pub struct Vitals {
     pub worst: Micros,
     pub sickness: Option<Sickness>,
     steady_from: Micros,
+    /// The same after late messages alone.
+    punctual_from: Micros,
     calm: Micros,
     /// Since it was last steady.
     has_cost_shards: bool,
@@ -42,6 +44,7 @@ impl Vitals {
             worst: 0,
             sickness: None,
             steady_from: now,
+            punctual_from: now,
             calm: CALM,
             has_cost_shards: false,
         }
@@ -49,6 +52,10 @@ impl Vitals {
 
     pub fn is_steady(&self, now: Micros) -> bool {
         now >= self.steady_from
+    }
+
+    pub fn has_been_late(&self, now: Micros) -> bool {
+        now < self.punctual_from
     }
 
     pub fn note_write(&mut self, now: Micros, took: Micros) {
@@ -77,6 +84,9 @@ impl Vitals {
         self.sickness = others.filter(is_clearly_worse).map(|others| Sickness { ailment, delay, others });
         if self.sickness.is_some() {
             self.unsettle(now, true);
+            if ailment == Ailment::LateMessages {
+                self.punctual_from = self.steady_from;
+            }
         }
     }
 

@@ -174,8 +174,8 @@ pub fn report_of(report: Report, costs: Vec<ShardCost>, format: Format) -> PeerM
     if format <= PREVIOUS {
         PeerMessage::Report(report.into())
     } else {
-        let busy = report.strain.busy;
-        PeerMessage::CostedReport(report.into(), costs, busy)
+        let effort = report.strain.effort;
+        PeerMessage::CostedReport(report.into(), costs, effort)
     }
 }
 

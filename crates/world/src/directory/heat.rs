@@ -52,7 +52,9 @@ fn helps(cpu: u64, part: u64, other: u64) -> bool {
 impl Draft<'_> {
     fn is_suffering(&self, node: usize) -> bool {
         let carrier = &self.survey.nodes[node];
-        (carrier.is_strained() || carrier.cpu >= self.survey.resources.core) && !self.is_swamped()
+        // A node whose thread has time to spare is late for another cause, such as its switch or one object's queue.
+        let lacks_time = carrier.is_strained() && !carrier.strain.effort.has_time_to_spare();
+        (lacks_time || carrier.cpu >= self.survey.resources.core) && !self.is_swamped()
     }
 
     fn is_urgent(&self, node: usize) -> bool {

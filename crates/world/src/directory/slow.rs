@@ -2,7 +2,7 @@
 //!
 //! Machines are compared by how long work waits on them, each against the middle one, so a cluster that is evenly busy
 //! moves nothing. The slow machine stays a follower, which no commit waits for. Its three partners would each have a third more
-//! to do, so they pass some of their own shards on to theirs.
+//! to do, so those that lack the time pass some of their own shards on to theirs, who pass none further.
 //!
 //! A loan must not swamp its borrower. A machine that waits because it does more than others shows what is too much for them
 //! too, so it lends only what leaves the borrower with less than it had. One that is slow in itself may load a borrower further,
@@ -33,6 +33,8 @@ const STEP_INTERVAL: Micros = 2 * SECOND;
 const WAKE: Micros = 5 * SECOND;
 const RETURN_INTERVAL: Micros = 5 * SECOND;
 const FIRST_HOLD: Micros = 60 * SECOND;
+/// A second of lateness makes a machine sick, which says less of how long it will be slow.
+const FIRST_HOLD_OF_SICK: Micros = 15 * SECOND;
 const HOLD_MAX: Micros = 32 * FIRST_HOLD;
 /// After this part of its hold, a calm machine helps those that suffer.
 const PROBATION_PART: u64 = 30;
@@ -84,6 +86,13 @@ impl Slowness {
         if let Some(lender) = self.lenders.get_mut(address).filter(|it| it.stage == Stage::Lending) {
             lender.stage = Stage::Returning;
         }
+    }
+
+    /// The machine has lent a shard.
+    fn note_loan(&mut self, address: &str, first_hold: Micros, now: Micros) {
+        let doubled = |it: &Lender| (it.hold << u8::from(it.stage == Stage::Returning)).min(HOLD_MAX);
+        let hold = self.lenders.get(address).map_or(first_hold, doubled);
+        self.lenders.insert(address.into(), Lender { stepped_at: now, slow_at: now, hold, stage: Stage::Lending });
     }
 
     /// For a new director.
@@ -166,6 +175,24 @@ impl Draft<'_> {
             && !have_most_lately(&self.planner.heat.stirred_at)
     }
 
+    /// A sick node has handed its shards over, and would take them all back once that has made it well. So they become loans.
+    pub fn lend_what_the_sick_have_left(&mut self) {
+        let (now, survey) = (self.survey.now, &self.survey);
+        let sick = Map::from_iter(
+            survey.nodes.iter().filter(|it| it.is_sick).map(|it| (it.id, survey.machines[it.machine].address)),
+        );
+        for at in 0..if sick.is_empty() { 0 } else { self.map.shards.len() } {
+            let (shard, members) = (self.map.shards[at].id, &self.map.shards[at].members);
+            let Some(&address) = sick.get(&members[0]).filter(|_| self.is_untouched(at)) else { continue };
+            let owner = self.planner.shards[&shard].by;
+            if members[1..].contains(&owner) && !sick.contains_key(&owner) {
+                let cause = format!("machine {address} is slow: it has been sick, and has handed the shard over");
+                self.lend_to_partner(at, self.survey.position(owner), &cause);
+                self.planner.slowness.note_loan(address, FIRST_HOLD_OF_SICK, now);
+            }
+        }
+    }
+
     pub fn relieve_slow_machines(&mut self) {
         let (now, survey) = (self.survey.now, &self.survey);
         let present = Vec::from_iter((0..survey.machines.len()).filter(|at| !survey.machines[*at].nodes.is_empty()));
@@ -230,7 +257,6 @@ impl Draft<'_> {
         if suspected_for < suspicion || lender.is_some_and(|lender| now < lender.stepped_at + STEP_INTERVAL) {
             return;
         }
-        let hold = lender.map_or(FIRST_HOLD, |it| (it.hold << u8::from(it.stage == Stage::Returning)).min(HOLD_MAX));
         let [delay, usual] = [strain.delay, usual].map(|span| span as f64 / MS as f64);
         let cause = format!("machine {address} is slow: work waits {delay:.1} ms there and {usual:.1} ms on most");
         let is_busy = self.survey.does_more_than(&self.survey.machines[machine], BUSY_PERCENT);
@@ -239,13 +265,12 @@ impl Draft<'_> {
                 (self.survey.cpu_per_node(machine, 0), self.survey.mean_cpu * HOT_PERCENT / 100 + CPU_MIN);
             let most = if is_busy { most.min(own - own / 32) } else { most };
             let Some((at, borrower)) = self.best_loan(machine, most) else { return };
-            self.lend_for_slowness(at, borrower, &cause);
-            let lender = Lender { stepped_at: now, slow_at: now, hold, stage: Stage::Lending };
-            self.planner.slowness.lenders.insert(address.into(), lender);
+            self.lend_to_partner(at, borrower, &cause);
+            self.planner.slowness.note_loan(address, FIRST_HOLD, now);
         }
     }
 
-    fn lend_for_slowness(&mut self, at: usize, borrower: usize, cause: &str) {
+    fn lend_to_partner(&mut self, at: usize, borrower: usize, cause: &str) {
         let address = self.survey.machines[self.survey.nodes[borrower].machine].address;
         self.planner.slowness.borrowed_at.insert(address.into(), self.survey.now);
         self.lend(at, borrower, Loan::ForSlowness, cause);
@@ -254,6 +279,7 @@ impl Draft<'_> {
     fn has_borrowed_much(&self, machine: usize) -> bool {
         let mean = self.survey.mean_cpu;
         self.survey.cpu_per_node(machine, 0) > (mean + mean / PART as u64).max(CPU_MIN)
+            && !self.survey.machines[machine].strain.effort.has_time_to_spare()
             && self.planner.slowness.borrowed_at.contains_key(self.survey.machines[machine].address)
     }
 
@@ -263,7 +289,7 @@ impl Draft<'_> {
             && let own = self.survey.cpu_per_node(machine, 0)
             && let Some((at, borrower)) = self.best_loan(machine, own - own / 32)
         {
-            self.lend_for_slowness(at, borrower, &cause);
+            self.lend(at, borrower, Loan::ForSlowness, &cause);
         }
     }
 
@@ -302,9 +328,11 @@ impl Draft<'_> {
         let is_over = is_due && now >= lender.stepped_at + lender.hold;
         let (mut count, most) = (0, (self.survey.shards_of(machine).count() + lent.len()).div_ceil(PART));
         for &at in lent {
-            let is_wanted = (is_due && !self.is_kept_away(at))
-                || (may_help && self.survey.nodes[self.survey.shards[at].carrier].is_strained());
-            if count < most && self.loan_of(at).is_some() && is_wanted && self.fits_home(at) {
+            let carrier = &self.survey.nodes[self.survey.shards[at].carrier];
+            let is_wanted = (is_due && !self.is_kept_away(at)) || (may_help && carrier.is_strained());
+            // A borrower that refuses work for what it carries cannot wait for a later step.
+            let is_in_step = count < most || (carrier.strain.is_full && carrier.cpu > self.survey.cpu_limit());
+            if is_wanted && is_in_step && self.loan_of(at).is_some() && self.fits_home(at) {
                 self.give_back(at, &format!("machine {address} has been calm"));
                 count += 1;
             }

@@ -1,8 +1,8 @@
 //! What each node and machine carries at the time of one plan, counting the changes that are under way as done.
 
 use super::{Planner, Resources, report_interval, shards_max};
-use crate::Strain;
 use crate::intake::LATE;
+use crate::{Effort, Strain};
 use lanternfall_model::{Map, Micros, NodeId, SECOND, ShardMap};
 
 /// A shard counts for the node that it is bound for until a loan, or a move of its copies, should long have been done.
@@ -11,6 +11,8 @@ const MOVE_TIME: Micros = 30 * SECOND;
 /// A node may carry this much of the mean, in percent. It is relieved to, and lent up to, the lower figure.
 const LIMIT_PERCENT: u64 = 125;
 const EASE_PERCENT: u64 = 112;
+/// A mean node that uses no more of a core than this is not made late by its shards.
+const LOADED_PERCENT: u64 = 2;
 
 #[derive(Default)]
 pub struct Carrier {
@@ -20,8 +22,10 @@ pub struct Carrier {
     pub strain: Strain,
     /// It has reported lately, stays in the cluster, answers its groups and takes the shards that prefer it.
     pub is_present: bool,
+    /// It says so, and the cluster has enough load for that to be the cause.
+    pub is_sick: bool,
     pub cpu: u64,
-    /// Its `Strain::busy`, with that of the shards that this plan has given it.
+    /// Its `Effort::busy`, with that of the shards that this plan has given it.
     pub busy: Micros,
     pub bytes: u64,
     /// Positions in the map.
@@ -81,7 +85,7 @@ fn middle(strains: &[Strain]) -> Strain {
         delay: of(|it| it.delay),
         work_per_s: of(|it| it.work_per_s),
         is_full: of(|it| it.is_full.into()) == 1,
-        busy: of(|it| it.busy),
+        effort: Effort { busy: of(|it| it.effort.busy), is_sick: false },
     }
 }
 
@@ -100,7 +104,7 @@ impl<'a> Survey<'a> {
             });
             let strain = planner.heard.get(&node.id).filter(|heard| is_recent(heard.at)).map(|heard| heard.strain);
             let (is_present, strain) = (strain.is_some(), strain.unwrap_or_default());
-            Carrier { id: node.id, machine, strain, is_present, busy: strain.busy, ..Carrier::default() }
+            Carrier { id: node.id, machine, strain, is_present, busy: strain.effort.busy, ..Carrier::default() }
         }));
         let mut absent = [&map.plan.draining[..], &map.plan.down].concat();
         let shards = Vec::from_iter(map.shards.iter().enumerate().map(|(at, shard)| {
@@ -129,6 +133,11 @@ impl<'a> Survey<'a> {
             nodes[carrier].shards.push(at);
             weight
         }));
+        let is_loaded =
+            100 * shards.iter().map(|it| it.cpu).sum::<u64>() > LOADED_PERCENT * resources.core * nodes.len() as u64;
+        for node in nodes.iter_mut().filter(|node| is_loaded && node.strain.effort.is_sick) {
+            (node.is_sick, node.is_present) = (true, false);
+        }
         absent.into_iter().filter_map(|node| position(map, node)).for_each(|at| nodes[at].is_present = false);
         for (at, node) in nodes.iter().enumerate().filter(|(_, node)| node.is_present) {
             machines[node.machine].nodes.push(at);
@@ -184,7 +193,7 @@ impl<'a> Survey<'a> {
 
     /// How much of each second this much counted CPU takes on a usual node. The count can be a fifth of the time.
     pub fn time_for(&self, cpu: u64) -> Micros {
-        cpu * self.usual.busy / self.mean_cpu.max(1)
+        cpu * self.usual.effort.busy / self.mean_cpu.max(1)
     }
 
     /// A node that uses under a quarter of its core harms no one, however it compares.

@@ -8,6 +8,9 @@
 //! A limit begins only when waiting would not do. Most delays are the wake of some stall, failure or
 //! cold start, or those of a slow machine, which the director relieves. They get time to pass, the more the milder they are.
 //!
+//! A machine that alone is late, under its usual load, has lost some of its speed. Its own clients are only a part of its traffic,
+//! so a limit would refuse most of their requests. It would also hide the sickness that moves the shards. Such lateness is *excused*.
+//!
 //! The limit follows the *delay*, which it keeps near `LATE`: it falls at once as the delay rises, and its level drifts
 //! for as long as the delay is too high or too low.
 
@@ -27,6 +30,11 @@ const SWAMPED_WINDOWS: u32 = 4;
 /// Frames may be this much over `LATE` for a second, or half as much for two. At `HARMFUL`, leases and replicas suffer.
 const BORNE_LATENESS: Micros = 100 * MS;
 const HARMFUL: Micros = 4 * LATE;
+/// So much is excused, while the load since frames were last on time is no more than so many times the usual one.
+const EXCUSED_LATENESS: Micros = 250 * MS;
+const USUAL_LOAD_MAX: f64 = 1.5;
+/// A shard's usual load is not known until its reign has lasted this long.
+const UNKNOWN_LOAD: Micros = 3 * SECOND;
 /// Requests a second. So few cannot be the cause.
 const RATE_MIN: f64 = 100.0;
 /// Clients hear of a cut late, so the shard itself takes this much more.
@@ -79,6 +87,8 @@ pub struct Throttle {
     /// The load taken in this window, and in a second while there was lately no delay.
     taken: u64,
     easy_per_second: f64,
+    /// How far the load has been above `USUAL_LOAD_MAX` since frames were last on time, in requests.
+    surplus: f64,
     /// How much of `BORNE_LATENESS` is used up. Calm gives it back.
     borne: f64,
     /// Kept only while there is a limit, or soon may be.
@@ -96,6 +106,7 @@ impl Default for Throttle {
             swamped_windows: 0,
             taken: 0,
             easy_per_second: 0.0,
+            surplus: 0.0,
             borne: 0.0,
             flows: Map::default(),
             limit: None,
@@ -154,8 +165,17 @@ impl Throttle {
         }
     }
 
-    fn needs_limit(&mut self, span: Micros, offered: f64, intake: &mut Intake) -> bool {
-        let lateness = intake.lateness();
+    /// The part of the node's lateness that this shard answers for. A limit holds the load down, so the surplus then stays as it is.
+    fn lateness(&mut self, taken: f64, span: Micros, is_load_known: bool, intake: &Intake) -> Micros {
+        if !self.is_limiting() {
+            let more = (taken - USUAL_LOAD_MAX * self.easy_per_second) * seconds(span);
+            self.surplus = if is_load_known && intake.lateness() > LATE { self.surplus + more } else { 0.0 };
+        }
+        let is_excused = intake.are_peers_punctual && self.surplus <= 0.0;
+        intake.lateness().saturating_sub(if is_excused { EXCUSED_LATENESS } else { 0 })
+    }
+
+    fn needs_limit(&mut self, span: Micros, offered: f64, lateness: Micros, intake: &mut Intake) -> bool {
         self.borne = (self.borne + (lateness as f64 - LATE as f64) * seconds(span)).max(0.0);
         // The usual load is not measured while frames are late, so alone it would be blamed long after it had gone.
         if lateness > LATE && self.easy_per_second.min(offered) > RATE_MIN {
@@ -169,18 +189,19 @@ impl Throttle {
     pub fn adjust(&mut self, now: Micros, backlog: Backlog, intake: &mut Intake, mut tell: impl FnMut(ClientId, f64)) {
         let span = now - std::mem::replace(&mut self.window_began, now);
         let Some(since) = self.since else { return self.since = Some(now) };
-        let delay = intake.lateness().max(backlog.as_delay());
+        let taken = std::mem::take(&mut self.taken) as f64 / seconds(span);
+        let lateness = self.lateness(taken, span, now >= since + UNKNOWN_LOAD, intake);
+        let delay = lateness.max(backlog.as_delay());
         let last_delay = std::mem::replace(&mut self.last_delay, delay);
         let is_swamped = backlog.is_swamped && backlog.as_delay() > LATE;
         self.swamped_windows = if is_swamped { self.swamped_windows + 1 } else { 0 };
-        let taken = std::mem::take(&mut self.taken) as f64 / seconds(span);
-        self.note_load(taken, delay, now < since + NEW_OWNER);
+        self.note_load(taken, delay.max(intake.lateness()), now < since + NEW_OWNER);
         for flow in self.flows.values_mut() {
             let latest = flow.sent as f64 / seconds(span);
             flow.per_second = if flow.per_second == 0.0 { latest } else { (3.0 * flow.per_second + latest) / 4.0 };
         }
         let offered: f64 = self.flows.values().map(|flow| flow.per_second).sum();
-        if self.limit.is_none() && self.needs_limit(span, offered, intake) && offered > RATE_MIN {
+        if self.limit.is_none() && self.needs_limit(span, offered, lateness, intake) && offered > RATE_MIN {
             self.borne = 0.0;
             // A delay grows by the share of the load that is too much.
             let level = offered * (1.0 - delay.saturating_sub(last_delay) as f64 / span as f64).max(0.5);
@@ -372,6 +393,18 @@ mod tests {
         bench.offer(5 * SECOND, &[demand]);
         bench.network_delay = 65 * MS;
         assert!(is_near(bench.offer(4 * SECOND, &[demand]).taken[0], demand) && !bench.throttle.is_limiting());
+    }
+
+    #[test]
+    fn a_machine_that_alone_is_late_takes_its_usual_load_but_no_surge() {
+        for (are_peers_punctual, share, is_limited) in [(true, 0.3, false), (false, 0.3, true), (true, 0.6, true)] {
+            let bench = &mut Bench::default();
+            bench.intake.are_peers_punctual = are_peers_punctual;
+            bench.offer(5 * SECOND, &[0.3 * CAPACITY]);
+            bench.network_delay = 250 * MS;
+            let taken = bench.offer(2 * SECOND, &[share * CAPACITY]).taken[0];
+            assert_eq!(!is_near(taken, share * CAPACITY), is_limited, "{are_peers_punctual}, {share}: {taken}");
+        }
     }
 
     #[test]

@@ -5,7 +5,7 @@
 //! distance does not count, and the middle peer is believed, so a slow sender does not either. Work that has been taken in
 //! may then wait for later steps, and that time is added.
 
-use crate::{Counters, Strain};
+use crate::{Counters, Effort, Strain};
 use lanternfall_model::{MS, Micros, NodeId, SECOND};
 
 const WINDOW: Micros = 500 * MS;
@@ -108,7 +108,7 @@ impl StrainGauge {
     }
 
     /// What throttled clients refuse themselves is in no counter.
-    pub fn end_window(&mut self, now: Micros, counters: &Counters, is_throttled: bool) {
+    pub fn end_window(&mut self, now: Micros, counters: &Counters, is_throttled: bool, is_sick: bool) {
         let span = now - std::mem::replace(&mut self.window_began, now);
         let mut lateness = Vec::from_iter(self.peers.iter_mut().filter_map(Peer::take_lateness));
         lateness.sort_unstable();
@@ -119,11 +119,12 @@ impl StrainGauge {
         if is_throttled || 50 * (counters.overloaded - refusals) > counters.requests - requests {
             self.full_until = now + WINDOW * WINDOWS as Micros;
         }
+        let busy = std::mem::take(&mut self.step_time).min(span) * SECOND / span;
         self.strain = Strain {
             delay: self.delays.into_iter().min().unwrap_or(0),
             work_per_s: (self.strain.work_per_s + std::mem::take(&mut self.work) * SECOND / span) / 2,
             is_full: now < self.full_until,
-            busy: self.strain.busy.midpoint(std::mem::take(&mut self.step_time).min(span) * SECOND / span),
+            effort: Effort { busy: self.strain.effort.busy.midpoint(busy), is_sick },
         };
         if now >= self.spell_began + MEMORY {
             self.spell_began = now;
@@ -133,11 +134,21 @@ impl StrainGauge {
     }
 }
 
+impl Effort {
+    /// Whether the node's thread rests for a third of the time. A node with no real clock cannot say so.
+    pub fn has_time_to_spare(&self) -> bool {
+        (1..SECOND * 2 / 3).contains(&self.busy)
+    }
+}
+
 impl Strain {
     /// Whether the director should hear of it before the next report is due.
     pub fn differs_from(&self, reported: &Strain) -> bool {
         let (least, most) = (self.delay.min(reported.delay), self.delay.max(reported.delay));
-        most > least * 9 / 8 + MS || self.is_full != reported.is_full || self.busy.abs_diff(reported.busy) > SECOND / 6
+        most > least * 9 / 8 + MS
+            || self.is_full != reported.is_full
+            || self.effort.is_sick != reported.effort.is_sick
+            || self.effort.busy.abs_diff(reported.effort.busy) > SECOND / 6
     }
 }
 
@@ -151,7 +162,7 @@ mod tests {
             *now += 10 * MS;
             (1..=6).for_each(|peer| gauge.note_log_frame(peer, *now - delay(peer), *now));
             if gauge.end_step(*now, 0, false) {
-                gauge.end_window(*now, &Counters::default(), false);
+                gauge.end_window(*now, &Counters::default(), false, false);
             }
         }
         gauge.strain.delay

@@ -6,7 +6,7 @@
 use super::{settled, sibling};
 use crate::directory::{Planner, Resources, ShardCost};
 use crate::load::meter::CpuMeter;
-use crate::{Report, Strain};
+use crate::{Effort, Report, Strain};
 use lanternfall_model::{MS, Micros, NodeId, NodeInfo, SECOND, ShardMap};
 
 const TICK: Micros = 250 * MS;
@@ -16,14 +16,14 @@ const CAPACITY: f64 = 300_000.0;
 const PATIENCE: f64 = 0.4;
 /// A new owner has this many seconds of the shard's work to do, for its load, its backlog and its replicas.
 const HANDOVER: f64 = 0.4;
-/// A machine that keeps less of its speed than this becomes sick, and is handed no shard until it has been calm.
+/// A machine that keeps less of its speed than this is sick while it is full, and is handed no shard until it has been calm.
 const SICK_SPEED: f64 = 0.42;
 const SICK_CALM: Micros = 6 * SECOND;
 
 #[derive(Clone, Copy, Default)]
 struct Host {
     speed: f64,
-    slowed_at: Micros,
+    well_at: Micros,
     slow_until: Micros,
     unsteady_until: Micros,
 }
@@ -101,7 +101,7 @@ impl Fleet {
     }
 
     fn slow_down(&mut self, machine: usize, speed: f64, span: Micros) {
-        self.hosts[machine] = Host { speed, slowed_at: self.now, slow_until: self.now + span, ..self.hosts[machine] };
+        self.hosts[machine] = Host { speed, slow_until: self.now + span, ..self.hosts[machine] };
     }
 
     fn run(&mut self, seconds: u64) -> Outcome {
@@ -131,8 +131,11 @@ impl Fleet {
                     self.slow_down(machine, 0.35 + 0.35 * depth, (2.0 * length * self.spell * 1e6) as Micros);
                 }
             }
+            let is_full = self.nodes.iter().skip(machine).step_by(self.hosts.len()).any(|node| node.backlog > 0.0);
             let host = &mut self.hosts[machine];
-            if host.speed < SICK_SPEED && self.now >= host.slowed_at + SECOND {
+            if host.speed >= SICK_SPEED || !is_full {
+                host.well_at = self.now;
+            } else if self.now >= host.well_at + SECOND {
                 host.unsteady_until = self.now + SICK_CALM;
             }
         }
@@ -191,13 +194,10 @@ impl Fleet {
             costs.push(ShardCost { shard: info.id, cpu: shard.meter.us_per_s(), ..ShardCost::default() });
         }
         for ((id, node), (shards, costs)) in (1..).zip(&self.nodes).zip(reports) {
+            let is_sick = self.now < self.hosts[(id as usize - 1) % self.hosts.len()].unsteady_until;
+            let effort = Effort { busy: (node.busy * 1e6) as Micros, is_sick };
             let delay = node.delays.into_iter().min().unwrap();
-            let strain = Strain {
-                delay,
-                work_per_s: node.work as u64,
-                is_full: self.now < node.full_until,
-                busy: (node.busy * 1e6) as Micros,
-            };
+            let strain = Strain { delay, work_per_s: node.work as u64, is_full: self.now < node.full_until, effort };
             planner.handle_report(id, Report { shards, strain, ..Report::default() }, costs, &self.map, self.now);
         }
     }
@@ -215,10 +215,10 @@ fn refusals_under_slow_hosts(shards_each: usize, load: f64, spell: f64) -> [f64;
 }
 
 #[test]
-fn loans_halve_the_refusals_that_slow_hosts_cause() {
+fn loans_spare_a_third_of_the_refusals_that_slow_hosts_cause() {
     for (load, spell) in [(0.6, 4.0), (0.6, 30.0), (0.5, 10.0), (0.7, 10.0)] {
         let [directed, alone] = refusals_under_slow_hosts(4, load, spell);
-        assert!(directed < 0.6 * alone, "{directed:.2}% against {alone:.2}%, at {load} with spells of {spell} s");
+        assert!(3.0 * directed < 2.0 * alone, "{directed:.2}% against {alone:.2}%, at {load} with spells of {spell} s");
     }
 }
 
@@ -250,4 +250,14 @@ fn no_shard_is_lent_to_a_thread_that_has_no_time_for_it() {
     fleet.nodes[1].backlog = CAPACITY * SICK_SPEED * PATIENCE;
     let outcome = fleet.run(30);
     assert_eq!((outcome.handovers, fleet.map.version), (0, 1));
+}
+
+#[test]
+fn a_machine_that_its_shards_make_sick_does_not_get_them_all_back() {
+    let mut fleet = Fleet::new(16, 5, 4, 0.5, 1);
+    fleet.run(5);
+    fleet.slow_down(1, 0.33, 60 * SECOND);
+    assert!(fleet.run(5).handovers >= 20);
+    let later = fleet.run(45);
+    assert!(later.handovers <= 5 && later.refused == 0.0, "{later:?}");
 }

@@ -211,7 +211,7 @@ impl Fleet {
             let (owned, capacity) = (self.owned(machine) as f64, self.capacities[machine]);
             let delay = 1_000.0 / (1.0 - owned / capacity).max(0.01) * (0.7 + 0.6 * self.random.f64());
             let work_per_s = (1e6 * owned.min(capacity)) as u64;
-            let strain = Strain { delay: delay as Micros, work_per_s, is_full: owned > capacity, busy: 0 };
+            let strain = Strain { delay: delay as Micros, work_per_s, is_full: owned > capacity, ..Strain::default() };
             let own = self.map.shards.iter().filter(|shard| shard.members[0] == node);
             let shards = own
                 .map(|shard| settled(&self.map, shard, self.requests_per_s * self.weight(shard.id) as u32))
@@ -267,8 +267,9 @@ fn a_slow_machine_lends_shards_at_once_seldom_tries_for_more_and_gets_them_back_
 }
 
 #[test]
-fn refusals_with_no_delay_make_no_lightly_loaded_node_hot() {
-    let loans = [MS, 100 * MS].map(|delay| {
+fn refusals_with_no_delay_or_with_time_to_spare_make_no_lightly_loaded_node_hot() {
+    let loans = [(MS, 0), (100 * MS, SECOND / 2), (100 * MS, 0), (100 * MS, SECOND)].map(|(delay, busy)| {
+        let effort = crate::Effort { busy, is_sick: false };
         let (map, mut planner) =
             (ShardMap::founding((1..=5).map(|id| node(id, id, 0)).collect(), 2), Planner::default());
         for now in (1..=3).map(|second| second * SECOND) {
@@ -276,14 +277,14 @@ fn refusals_with_no_delay_make_no_lightly_loaded_node_hot() {
                 let own = map.shards.iter().filter(|shard| shard.members[0] == id);
                 let shards = own.map(|shard| settled(&map, shard, if id == 3 { 5_500 } else { 500 })).collect();
                 let strain =
-                    if id == 3 { Strain { delay, is_full: true, ..Strain::default() } } else { Strain::default() };
+                    if id == 3 { Strain { delay, is_full: true, effort, work_per_s: 0 } } else { Strain::default() };
                 planner.hear(id, Report { shards, strain, ..Report::default() }, &map, now);
             }
             planner.next_map(&map, now);
         }
         planner.decisions.len()
     });
-    assert!(loans[0] == 0 && loans[1] > 0, "{loans:?}");
+    assert_eq!(loans.map(|count| count > 0), [false, false, true, true]);
 }
 
 #[test]

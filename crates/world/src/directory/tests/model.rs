@@ -181,7 +181,8 @@ impl Model {
             let own = owned.remove(&node).unwrap_or_default();
             let (asked, core) = (own.iter().map(|info| self.cost_of(info)[0]).sum::<u64>(), self.resources.core);
             let delay = if asked > core { 100 * MS } else { MS };
-            let strain = Strain { delay, work_per_s: 1_000 * asked.min(core), is_full: asked > core, busy: 0 };
+            let strain =
+                Strain { delay, work_per_s: 1_000 * asked.min(core), is_full: asked > core, ..Strain::default() };
             let (mut shards, mut costs) = (Vec::new(), Vec::new());
             for info in &own {
                 let [cpu, bytes] = self.cost_of(info);
