@@ -75,9 +75,9 @@ impl Draft<'_> {
         shards.sort_by_key(|at| Reverse(weight(*at)));
         let [mut old, mut new] = [(); 2].map(|()| Map::<usize, Bequest>::default());
         // CPU can be passed on after a failure. Data that does not fit stops the heir's shards from growing.
-        let overflow = |heir: usize, bytes: u64| {
-            (survey.nodes[heir].bytes + bytes).saturating_sub(survey.resources.inherited_bytes())
-        };
+        // A tenth of the room is for the kinds and sessions, which no shard's cost includes.
+        let room = survey.resources.inherited_bytes() * 9 / 10;
+        let overflow = |heir: usize, bytes: u64| (survey.nodes[heir].bytes + bytes).saturating_sub(room);
         let deal = Vec::from_iter(shards.into_iter().map(|at| {
             let members = &self.map.shards[at].members;
             let first = survey.position(members[1]);
