@@ -636,7 +636,6 @@ Up to 94 they are the bugs of 62b93f0, ranked within their kinds. Those from 100
 | [10001](10001-an-avatars-later-event-starts-a-handler-early.md) | An avatar's later event started another handler before its earlier event had written | Fixed |
 | [10500](10500-a-half-restored-world-serves.md) | A world that was half restored from a file served clients | Fixed |
 | [10501](10501-ten-faults-of-the-console.md) | The console lost its reader's place, hid saved failures, and refused unclearly | Fixed |
-| [9900](9900-a-call-behind-a-reader-is-passed.md) | A client's event with no avatar is passed by its later ones, while a reader keeps its call back | Open |
 | [10400](10400-a-full-queue-at-one-object-passes-for-heat.md) | A full queue at one object made a lightly loaded node lend a shard | Fixed |
 | [10401](10401-loans-swamp-their-borrowers.md) | A slow machine's loans swamped their borrowers, while it stood idle | Fixed |
 | [10600](10600-a-cursor-covers-a-lost-delete.md) | A stream's cursor covered an object that it had never shown | Fixed |
