@@ -2,9 +2,9 @@
 
 use super::Lane;
 use crate::cast::MARKET;
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use fastrand::Rng;
-use futures_util::future::{join_all, try_join_all};
+use futures_util::future::join_all;
 use lanternfall_model::{Name, format_name};
 use lanternfall_serial::{Market, Visit};
 use std::time::Duration;
@@ -12,6 +12,8 @@ use tokio::time::sleep;
 
 /// They are deployed before the first fault.
 const SCRIPTS: usize = 24;
+/// A deploy cannot show that `world.all` is safe in about one script of 80, so that one is drawn anew.
+const DRAWS: usize = 3;
 const WAVES: usize = 6;
 const RIVALS: usize = 7;
 /// The seed of the market that counts pearls on both sides of a trade.
@@ -59,10 +61,20 @@ fn script_name(seed: u32) -> Name {
 }
 
 pub async fn start(lane: &mut Lane) -> Result<()> {
-    let seeds: Vec<_> = (0..SCRIPTS).map(|_| lane.rng.u32(RECOUNTS + 1..)).collect();
     let client = lane.driver.clients[0].with_timeout(Duration::from_secs(60));
     let deploy = |seed: &u32| client.deploy(&script_name(*seed), &Round::draw(*seed, 0, "").market.source());
-    try_join_all(seeds.iter().chain([&RECOUNTS]).map(deploy)).await?;
+    deploy(&RECOUNTS).await?;
+    let mut seeds = Vec::new();
+    for _ in 0..DRAWS {
+        let drawn = Vec::from_iter((seeds.len()..SCRIPTS).map(|_| lane.rng.u32(RECOUNTS + 1..)));
+        for (seed, outcome) in drawn.iter().zip(join_all(drawn.iter().map(deploy)).await) {
+            if !outcome.as_ref().is_err_and(|error| error.message.contains("another branch of world.all")) {
+                outcome?;
+                seeds.push(*seed);
+            }
+        }
+    }
+    ensure!(seeds.len() == SCRIPTS, "a deploy has refused too many of the markets' scripts");
     for seeds in [seeds.clone(), seeds, vec![RECOUNTS]] {
         lane.spawn(|lane| trade_on(lane, seeds));
     }
