@@ -1217,6 +1217,7 @@ paths:
       summary: The stored scripts with a handler that fails once the upgrade is finished, because a deploy would refuse it. Operators only.
       description: Each request checks one page of the world's scripts, so an answer can be empty and still have a `next`.
       parameters:
+        - { name: part, in: query, description: "As in `2/8`. It checks only that share of the scripts, so that several nodes can work side by side.", schema: { type: string } }
         - { name: after, in: query, description: The `next` of an earlier answer., schema: { type: string } }
         - $ref: "#/components/parameters/timeout"
       responses:
@@ -1228,6 +1229,7 @@ paths:
                 type: object
                 required: [scripts, next]
                 properties:
+                  checked: { type: integer, description: How many scripts this request has checked. }
                   scripts:
                     type: array
                     items:

@@ -640,3 +640,4 @@ Up to 94 they are the bugs of 62b93f0, ranked within their kinds. Those from 100
 | [10401](10401-loans-swamp-their-borrowers.md) | A slow machine's loans swamped their borrowers, while it stood idle | Fixed |
 | [10600](10600-a-cursor-covers-a-lost-delete.md) | A stream's cursor covered an object that it had never shown | Fixed |
 | [10601](10601-a-follower-keeps-an-old-count.md) | A follower kept an old count of items after an upgrade's finish | Fixed |
+| [10502](10502-a-large-world-cannot-finish-its-upgrade.md) | `upgrade finish` could not check a large world's scripts | Fixed |

@@ -5,12 +5,19 @@ use crate::failure::Answer;
 use crate::scripts::{self, Listed};
 use axum::Json;
 use axum::extract::Query;
-use futures_util::{StreamExt, TryStreamExt, stream};
-use lanternfall_model::{Code, Error, Name, Role, script_object_id};
+use futures_util::{StreamExt, stream};
+use lanternfall_model::archive::Part;
+use lanternfall_model::{Code, Error, Name, Role, format_name, script_object_id, slot_of};
 use serde::{Deserialize, Serialize};
+use std::time::Duration;
+use tokio::sync::Semaphore;
+use tokio::time::{Instant, timeout_at};
 
-/// How many scripts are fetched and checked side by side.
-const AT_ONCE: usize = 8;
+const FETCHED_AT_ONCE: usize = 256;
+/// The node serves its world meanwhile, so a page takes at most one more core.
+const CHECKED_AT_ONCE: usize = 1;
+/// The command asks another node as well once one has been silent for two seconds.
+const PAGE_TIME: Duration = Duration::from_millis(1_200);
 
 #[derive(Serialize, Deserialize)]
 pub struct BarredScript {
@@ -24,12 +31,15 @@ pub struct BarredScript {
 #[derive(Serialize, Deserialize)]
 pub struct BarredPage {
     pub scripts: Vec<BarredScript>,
+    /// How many scripts the page has checked.
+    pub checked: u64,
     pub next: Option<Name>,
 }
 
-async fn check(caller: &Caller, Listed { creator, name }: Listed) -> Result<BarredScript, Error> {
+async fn check(caller: &Caller, Listed { creator, name }: Listed, threads: &Semaphore) -> Result<BarredScript, Error> {
     let findings = match scripts::describe(&caller.as_creator(&creator), &script_object_id(&creator, &name)).await {
         Ok(script) => {
+            let _thread = threads.acquire().await.map_err(|_| unexpected())?;
             let search = move || lanternfall_script::barred_handlers(&script.source);
             tokio::task::spawn_blocking(search).await.map_err(|_| unexpected())?
         }
@@ -41,33 +51,52 @@ async fn check(caller: &Caller, Listed { creator, name }: Listed) -> Result<Barr
     Ok(BarredScript { creator, name, problems })
 }
 
-pub(crate) async fn page(caller: &Caller, after: &str) -> Result<BarredPage, Error> {
-    let scripts::Page { scripts, next, complete } = scripts::page(caller, None, after).await?;
+/// Checks the part's scripts in order, for a bounded time, and at least one.
+async fn page(caller: &Caller, after: &str, part: Part) -> Result<BarredPage, Error> {
+    let (first, last) = part.slots();
+    let scripts::Page { mut scripts, next, complete } = scripts::page(caller, None, after, (first, last)).await?;
     if !complete {
         return Err(Code::Refused.because("a shard did not answer, so its scripts could not be checked"));
     }
-    let checked = stream::iter(scripts).map(|script| check(caller, script)).buffered(AT_ONCE);
-    let mut scripts: Vec<_> = checked.try_collect().await?;
-    scripts.retain(|script| !script.problems.is_empty());
-    Ok(BarredPage { scripts, next })
+    scripts.retain(|it| (first..=last).contains(&slot_of(&script_object_id(&it.creator, &it.name))));
+    let (threads, deadline) = (Semaphore::new(CHECKED_AT_ONCE), Instant::now() + PAGE_TIME.min(caller.timeout() / 3));
+    let mut checks = stream::iter(scripts).map(|script| check(caller, script, &threads)).buffered(FETCHED_AT_ONCE);
+    let mut page = BarredPage { scripts: Vec::new(), checked: 0, next: None };
+    loop {
+        let outcome =
+            if page.checked == 0 { Ok(checks.next().await) } else { timeout_at(deadline, checks.next()).await };
+        match outcome {
+            Ok(None) => return Ok(BarredPage { next, ..page }),
+            Ok(Some(Ok(script))) => {
+                page.checked += 1;
+                page.next = Some(format_name!("{}/{}", script.creator, script.name));
+                page.scripts.extend(Some(script).filter(|script| !script.problems.is_empty()));
+            }
+            Ok(Some(Err(error))) if page.checked == 0 => return Err(error),
+            // The next page begins with the script that has failed or is late.
+            Ok(Some(Err(_))) | Err(_) => return Ok(page),
+        }
+    }
 }
 
 #[derive(Deserialize)]
 pub(crate) struct Paging {
     #[serde(default)]
     after: Name,
+    part: Option<String>,
 }
 
-pub(crate) async fn list(caller: Caller, Query(Paging { after }): Query<Paging>) -> Answer<Json<BarredPage>> {
+pub(crate) async fn list(caller: Caller, Query(Paging { after, part }): Query<Paging>) -> Answer<Json<BarredPage>> {
     caller.require(Role::Operator, "see an upgrade")?;
-    Ok(Json(page(&caller, &after).await?))
+    let part = part.map_or(Ok(Part::WHOLE), |text| text.parse()).map_err(|rule| Code::Invalid.because(rule))?;
+    Ok(Json(page(&caller, &after, part).await?))
 }
 
 /// Fails at the first such script.
 pub(crate) async fn require_none(caller: &Caller) -> Result<(), Error> {
     let mut next = Some(Name::default());
     while let Some(after) = next {
-        let found = page(caller, &after).await?;
+        let found = page(caller, &after, Part::WHOLE).await?;
         if let Some(BarredScript { creator, name, .. }) = found.scripts.first() {
             return Err(Code::Conflict.because(format!(
                 "after the finish, handlers of some scripts would fail, such as {creator}'s {name}. GET \

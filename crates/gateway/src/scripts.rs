@@ -6,6 +6,7 @@ use axum::Json;
 use axum::body::Body;
 use axum::extract::{Path, Query};
 use futures_util::future::join_all;
+use lanternfall_model::archive::{Part, Slots, overlap};
 use lanternfall_model::backup::shard_addresses;
 use lanternfall_model::protocol::{NO_SCRIPT, Op, Reply, Revision, ScriptQuery, Wanted};
 use lanternfall_model::source::{Bundler, DELETED_SOURCE, digest, modules, own_text, tidy};
@@ -197,18 +198,21 @@ pub struct Page {
 pub async fn list(caller: Caller, Query(Listing { creator, after }): Query<Listing>) -> Answer<Json<Page>> {
     caller.require(Role::Creator, "work on scripts")?;
     let creator = creator.or_else(|| caller.holder.as_creator().cloned());
-    Ok(Json(page(&caller, creator, &after).await?))
+    Ok(Json(page(&caller, creator, &after, Part::WHOLE.slots()).await?))
 }
 
-/// Scripts are spread over all shards. Those of a shard that does not answer are left out, and the page says so.
-pub(crate) async fn page(caller: &Caller, creator: Option<Name>, after: &str) -> Result<Page, Error> {
+/// Lists the scripts of the shards that have any of the `wanted` slots. Those of a shard that does not answer are left out,
+/// and the page says so.
+pub(crate) async fn page(caller: &Caller, creator: Option<Name>, after: &str, wanted: Slots) -> Result<Page, Error> {
     creator.iter().try_for_each(|creator| check_name("creator", creator))?;
     if after.len() > 2 * limits::NAME_BYTES + 1 {
         Err(Code::Invalid.because("after must be the `next` of an earlier answer"))?;
     }
     let op = Op::Scripts(Box::new(ScriptQuery { creator, after: format_name!("{SCRIPT_PREFIX}{after}") }));
     let _place = caller.gateway.streams.enter(&caller.holder, LISTING_WEIGHT)?;
-    let shards = shard_addresses(&*caller.gateway.map().await?);
+    let map = caller.gateway.map().await?;
+    let shards = shard_addresses(&map).into_iter().zip(map.slot_ranges());
+    let shards = Vec::from_iter(shards.filter_map(|(address, slots)| overlap(slots, wanted).map(|_| address)));
     let (mut ids, mut ranges) = (Vec::new(), Vec::new());
     for outcome in join_all(shards.iter().map(|shard| caller.read(shard, op.clone()))).await {
         match outcome {
@@ -231,7 +235,7 @@ pub(crate) async fn page(caller: &Caller, creator: Option<Name>, after: &str) ->
     let reach = |end: u64, (first, last): &(Slot, Slot)| {
         if u64::from(*first) <= end { end.max(u64::from(*last) + 1) } else { end }
     };
-    let is_complete = ranges.iter().fold(0, reach) == 1 << Slot::BITS;
+    let is_complete = ranges.iter().fold(wanted.0.into(), reach) > u64::from(wanted.1);
     let paths = Vec::from_iter(ids.iter().filter_map(|id| id.strip_prefix(SCRIPT_PREFIX)));
     let scripts = paths.iter().filter_map(|path| path.split_once('/'));
     let scripts = Vec::from_iter(scripts.map(|(creator, name)| Listed { creator: creator.into(), name: name.into() }));

@@ -4,10 +4,14 @@ use super::Common;
 use super::doubt::new_key;
 use super::http::Http;
 use crate::terminal::{say, say_json, say_table, warn};
+use indicatif::{ProgressBar, ProgressStyle};
 use lanternfall_gateway::{BarredPage, BarredScript, NodeBuild, Upgrade};
+use lanternfall_model::archive::Part;
 use lanternfall_model::{Code, Name};
 use serde_json::json;
+use std::thread;
 
+const PARTS_MAX: usize = 64;
 const PATH: &str = "/v1/cluster/upgrade";
 
 #[derive(clap::Args)]
@@ -30,13 +34,31 @@ enum Step {
     Scripts,
 }
 
-fn barred_scripts(http: &Http) -> anyhow::Result<Vec<BarredScript>> {
+fn barred_in(part: Part, http: &Http, progress: &ProgressBar) -> anyhow::Result<Vec<BarredScript>> {
     let (mut scripts, mut next) = (Vec::new(), Some(Name::default()));
     while let Some(after) = next {
-        let page: BarredPage = http.get(&format!("{PATH}/scripts"), &[("after", after.into())])?;
+        let query = [("after", after.into()), ("part", part.to_string())];
+        let page: BarredPage = http.get(&format!("{PATH}/scripts"), &query)?;
+        progress.inc(page.checked);
         scripts.extend(page.scripts);
         next = page.next;
     }
+    Ok(scripts)
+}
+
+/// Several nodes each check a part of the world's scripts.
+fn barred_scripts(http: &Http) -> anyhow::Result<Vec<BarredScript>> {
+    let style = ProgressStyle::with_template("{spinner} checked {human_pos} scripts in {elapsed}");
+    let progress = &ProgressBar::no_length().with_style(style.expect("the template is valid"));
+    let ways = http.spread(PARTS_MAX);
+    let parts = Part::all(ways.len() as u16).zip(ways);
+    let found = thread::scope(|scope| {
+        let threads = Vec::from_iter(parts.map(|(part, http)| scope.spawn(move || barred_in(part, &http, progress))));
+        threads.into_iter().map(|it| it.join().expect("no thread has panicked")).collect::<anyhow::Result<Vec<_>>>()
+    });
+    progress.finish_and_clear();
+    let mut scripts = Vec::from_iter(found?.into_iter().flatten());
+    scripts.sort_by(|one, other| (&one.creator, &one.name).cmp(&(&other.creator, &other.name)));
     Ok(scripts)
 }
 

@@ -71,3 +71,33 @@ fn a_restore_names_them() {
     let output = lanternfall().arg("restore").arg(backup).arg("--cluster").arg(cluster.path()).output().unwrap();
     assert!(output.status.success() && String::from_utf8_lossy(&output.stderr).contains("script rival"), "{output:?}");
 }
+
+/// Bug 10502.
+#[test]
+fn many_scripts_on_distant_machines_are_each_checked_once() {
+    const SCRIPTS: u64 = 1_200;
+    let cluster = &Cluster::start_with(&["--nodes", "4", "--machines", "4", "--rtt-ms", "100"]);
+    let deploy = |n| cluster.ok(1, "PUT", &format!("/v1/scripts/s{n}"), "return {}");
+    std::thread::scope(|scope| {
+        for first in 0..60 {
+            scope.spawn(move || (first..SCRIPTS).step_by(60).for_each(|n| drop(deploy(n))));
+        }
+    });
+    let output = upgrade(cluster, &["scripts"]).output().unwrap();
+    assert!(output.status.success(), "{output:?}");
+
+    // A third of this time is too short for most pages, which then end early.
+    let mut checked = 0;
+    for part in ["1/3", "2/3", "3/3"] {
+        let mut next = json!("");
+        while let Some(after) = next.as_str() {
+            let path = format!("{FINISH}/scripts?timeout_ms=600&part={part}&after={after}");
+            let answer = || Some(cluster.request(1, "GET", &path, &[], "")).filter(|(status, _)| *status == 200);
+            let (_, mut page) = wait_for("a page", answer);
+            checked += page["checked"].as_u64().unwrap();
+            next = page["next"].take();
+        }
+    }
+    assert_eq!(checked, SCRIPTS);
+    assert_eq!(cluster.request(1, "GET", &format!("{FINISH}/scripts?part=4/3"), &[], "").1["error"]["code"], "invalid");
+}
