@@ -86,7 +86,7 @@ One page for each design decision: the problem, the options with their numbers, 
 ## The network
 
 - [The grid](grid.md), which replaced [direct links](peer-links.md): its [paths](grid-paths.md), [waits](grid-pacing.md), [bytes](bytes-and-bundles.md) and [simulation](grid-in-the-simulator.md)
-- [The switch](switch.md), [a node's credit there](lines-and-credit.md), [the beat](beat.md), and [why a longer one lost](beat-by-the-waits.md)
+- [The switch](switch.md), [its cost in a large fleet](switch-in-a-fleet.md), [a node's credit there](lines-and-credit.md), [the beat](beat.md), and [why a longer one lost](beat-by-the-waits.md)
 - [Machines that are short of cores](starved-machines.md), and [why fewer threads make no turn cheaper](cost-of-a-turn.md)
 - [Beacons, and other costs that grew with the fleet](beacons.md)
 - [One rule for sending again](resends.md)

@@ -1,16 +1,24 @@
 //! Threads that send a busy switch's packets, so that the switch's own thread can go on routing.
 //!
 //! A send runs TCP and the network's driver on the caller's thread, and costs many times what sealing the packet does.
-//! Waking a courier costs about as much as a send, so a small round is sent by the switch itself (journal/large-fleets.md).
+//! Waking a courier costs about as much as a send. So the switch sends a small round itself, and every round while its thread
+//! has time to spare (journal/switch-in-a-fleet.md).
 
 use super::outlet::Outlet;
+use lanternfall_model::{MS, Micros};
+use rustix::time::{ClockId, clock_gettime};
 use std::collections::VecDeque;
 use std::sync::{Arc, Condvar, Mutex, MutexGuard};
+use std::time::Duration;
 
 /// A round wakes one courier for each so many of its packets.
 const PACKETS_PER_COURIER: usize = 12;
 const CORES_PER_COURIER: usize = 4;
 const COURIERS_MAX: usize = 4;
+/// Couriers begin once the switch's thread runs for this much of the time, and stop once it runs for less than that.
+const BUSY_PERCENT: u64 = 35;
+const CALM_PERCENT: u64 = 15;
+const LOOK_INTERVAL: Micros = 250 * MS;
 
 #[derive(Default)]
 struct Depot {
@@ -28,6 +36,9 @@ pub struct Couriers {
     round: Vec<Arc<Outlet>>,
     last_round_packets: usize,
     round_packets: usize,
+    is_switch_busy: bool,
+    /// When the switch's thread was last looked at, and the CPU time that it had had.
+    last_look: (Micros, Micros),
 }
 
 impl Depot {
@@ -49,9 +60,24 @@ impl Couriers {
     /// Call it before writing a packet to the outlet. If rounds are large, the packet then waits for `end_round`.
     pub fn expect_packet(&mut self, outlet: &Arc<Outlet>) {
         self.round_packets += 1;
-        if self.most > 0 && self.last_round_packets >= PACKETS_PER_COURIER && outlet.reserve_for_courier() {
+        let is_worth_it = self.most > 0 && self.is_switch_busy && self.last_round_packets >= PACKETS_PER_COURIER;
+        if is_worth_it && outlet.reserve_for_courier() {
             self.round.push(outlet.clone());
         }
+    }
+
+    /// Call it on the switch's thread, in each turn.
+    pub fn watch_load(&mut self, now: Micros) {
+        if now >= self.last_look.0 + LOOK_INTERVAL {
+            let cpu_time = Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap_or_default();
+            self.note_cpu_time(now, cpu_time.as_micros() as Micros);
+        }
+    }
+
+    fn note_cpu_time(&mut self, now: Micros, cpu_time: Micros) {
+        let (then, cpu_time_then) = std::mem::replace(&mut self.last_look, (now, cpu_time));
+        let percent = 100 * cpu_time.saturating_sub(cpu_time_then) / (now - then);
+        self.is_switch_busy = percent >= if self.is_switch_busy { CALM_PERCENT } else { BUSY_PERCENT };
     }
 
     pub fn end_round(&mut self) {
@@ -60,7 +86,7 @@ impl Couriers {
         }
         self.last_round_packets = std::mem::take(&mut self.round_packets);
         let wanted = (self.round.len() / PACKETS_PER_COURIER).min(self.most);
-        while self.started < wanted.min(self.most) {
+        while self.started < self.most.min(wanted) {
             self.start_one();
         }
         if wanted.min(self.started) == 0 {
@@ -90,7 +116,7 @@ mod tests {
     use super::*;
     use mio::{Events, Poll, Token};
     use std::io::{Read, Write};
-    use std::{os::unix::net::UnixStream, thread, time::Duration};
+    use std::{os::unix::net::UnixStream, thread};
 
     const ROUNDS: usize = 300;
 
@@ -122,6 +148,9 @@ mod tests {
         };
         let mut couriers = Couriers::for_cores(8);
         for round in 0..ROUNDS {
+            // The switch's thread is busy for 50 rounds, and then idle for 10.
+            let (now, cpu_time) = couriers.last_look;
+            couriers.note_cpu_time(now + 100, cpu_time + if round % 60 < 50 { 100 } else { 0 });
             for (link, outlet) in outlets.iter().enumerate() {
                 couriers.expect_packet(outlet);
                 (&**outlet).write_all(&packet(link, round)).unwrap();
@@ -135,5 +164,16 @@ mod tests {
         }
         readers.into_iter().for_each(|reader| reader.join().unwrap());
         assert_eq!(couriers.started, 2);
+    }
+
+    #[test]
+    fn the_relief_that_couriers_bring_does_not_send_them_away() {
+        let mut couriers = Couriers::for_cores(8);
+        let verdicts = [30, 40, 20, 10, 30].map(|percent| {
+            let (now, cpu_time) = couriers.last_look;
+            couriers.note_cpu_time(now + 100, cpu_time + percent);
+            couriers.is_switch_busy
+        });
+        assert_eq!(verdicts, [false, true, true, false, false]);
     }
 }
