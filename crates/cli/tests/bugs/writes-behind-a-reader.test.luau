@@ -1,4 +1,4 @@
-local known_bug = require("./known_bug")
+-- A handler reads its own busy object, and then makes several fresh reads.
 
 local CELL = [[return {
     compare = function(self)
@@ -6,9 +6,36 @@ local CELL = [[return {
         for _ = 1, 5 do world.read("far:cell", { fresh = true }) end
         return n
     end,
-    push = function() return (pcall(world.write, "near:cell", { add = { n = 1 } }, { timeout_ms = 400 })) end }]]
+    audit = function(self, event)
+        local seen = { self.state.n }
+        for _, id in event.args do
+            table.insert(seen, world.read(id, { fresh = true }).state.n)
+            world.now()
+        end
+        return seen
+    end,
+    stamp = function(self, event)
+        local seen = self.state.n
+        for _, id in event.args do seen += world.read(id, { fresh = true }).state.n end
+        self.state.seen = seen
+    end,
+    inc = function(self) self.state.n += 1 end,
+    push = function() return (pcall(world.write, "near:cell", { add = { n = 1 } }, { timeout_ms = 400 })) end,
+    poke = function() return (pcall(world.call, "near:cell", "inc", nil, { timeout_ms = 400 })) end }]]
 
-test("a reader that changes nothing does not have a write time out", known_bug(3302, "it timed out", function()
+local FAR = { "far:cell", "off:cell", "away:cell", "yonder:cell" }
+
+local function open()
+    sim.deploy("cell", CELL)
+    for _, id in { "near:cell", "near:agent", table.unpack(FAR) } do
+        sim.spawn(id, { script = "cell", state = { n = 0 } })
+    end
+    for _, id in FAR do
+        sim.slow(id, 100)
+    end
+end
+
+test("a reader that changes nothing does not have a write time out", function()
     sim.slow("far:cell", 100)
     sim.deploy("cell", CELL)
     for _, id in { "near:cell", "near:agent", "far:cell" } do
@@ -19,4 +46,65 @@ test("a reader that changes nothing does not have a write time out", known_bug(3
         sim.advance(150)
         assert(sim.send("near:agent", "push") and sim.send("near:agent", "push"), "it timed out")
     end
-end))
+end)
+
+for _, reader in { "audit", "stamp" } do
+    for _, letter in { "push", "poke" } do
+        test(`nor does a queue of six runs of {reader} a {letter}`, function()
+            open()
+            local readers = {}
+            for at = 1, 6 do
+                readers[at] = sim.start("near:cell", reader, { args = FAR })
+            end
+            for _ = 1, 40 do
+                sim.advance(30)
+                assert(sim.send("near:agent", letter), "it timed out")
+            end
+            for _, it in readers do
+                sim.wait(it)
+            end
+        end)
+    end
+end
+
+-- A client raises the reader's object and then each far one, in the order given, round after round.
+local function audit_beside_rounds(order: { string }, pause_ms: number, check: (seen: { number }) -> ())
+    open()
+    local audits = {}
+    for _ = 1, 12 do
+        for _, id in order do
+            table.insert(audits, sim.start("near:cell", "audit", { args = { FAR[1], FAR[2], FAR[3] } }))
+            sim.send(id, "inc")
+            sim.advance(pause_ms)
+        end
+    end
+    for _, audit in audits do
+        check(sim.wait(audit))
+    end
+end
+
+for _, pause_ms in { 40, 70, 150 } do
+    test(`a fresh view is never older than the one before it, with changes {pause_ms} ms apart`, function()
+        audit_beside_rounds({ FAR[3], FAR[2], FAR[1], "near:cell" }, pause_ms, function(seen)
+            assert(seen[1] <= seen[2] and seen[2] <= seen[3] and seen[3] <= seen[4], table.concat(seen, " "))
+        end)
+    end)
+
+    test(`no view is newer than the reader's own state, with changes {pause_ms} ms apart`, function()
+        audit_beside_rounds({ "near:cell", FAR[1], FAR[2], FAR[3] }, pause_ms, function(seen)
+            assert(seen[1] >= math.max(seen[2], seen[3], seen[4]), table.concat(seen, " "))
+        end)
+    end)
+end
+
+test("a reader ends though all that it reads keeps changing", function()
+    open()
+    local audit = sim.start("near:cell", "audit", { args = FAR })
+    for _ = 1, 100 do
+        for _, id in { "near:cell", table.unpack(FAR) } do
+            sim.start(id, "inc")
+        end
+        sim.advance(30)
+    end
+    assert(sim.wait(audit)[1] < 90)
+end)

@@ -82,6 +82,12 @@ impl TurnHost<'_> {
         let answer = self.owner.read(&query, max_age_ms, &mut attempt, reader, self.needs, self.cx);
         self.actions.cost += u64::from(attempt.searched_bytes) / 8;
         let on = Awaited::Read { query, max_age_ms, attempt };
+        if answer.is_none() && (is_anew || self.recall.provisional.is_some()) {
+            self.recall.provisional.get_or_insert_default();
+            if let Some(answer) = self.provisional_answer(reader, (left_ms, &on)) {
+                return Some(Ok(answer));
+            }
+        }
         if answer.is_none() && !is_under_way {
             self.recall.note_question(ticket);
         }

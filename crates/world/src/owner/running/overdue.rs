@@ -5,20 +5,26 @@
 //! one more run.
 
 use crate::context::Context;
-use crate::ledger::{Awaited, Wait};
+use crate::ledger::Awaited;
 use crate::owner::Owner;
 use crate::owner::running::handlers::Handler;
 use lanternfall_model::{Name, ShardId};
 use lanternfall_script::Ticket;
 
 /// Those that a read or a trade has asked.
-fn shards_of<'a>(wait: &'a Wait, cx: &'a Context) -> impl Iterator<Item = ShardId> {
-    let (ids, legs) = match &wait.on {
+fn shards_of<'a>(on: &'a Awaited, cx: &'a Context) -> impl Iterator<Item = ShardId> {
+    let (ids, legs) = match on {
         Awaited::Read { query, .. } => (query.ids(), &[][..]),
         Awaited::Trade { legs, .. } => (&[][..], &legs[..]),
         _ => Default::default(),
     };
     ids.iter().chain(legs.iter().map(|leg| &leg.with)).map(|id| cx.link.routes.shard_of(id))
+}
+
+/// Those that a paused draft waits for.
+fn awaited_shards<'a>(handler: &'a Handler, cx: &'a Context) -> impl Iterator<Item = ShardId> {
+    let calls = handler.progress.waits.iter().map(|wait| &wait.on);
+    calls.chain(handler.provisional_reads().map(|read| &read.on)).flat_map(|on| shards_of(on, cx))
 }
 
 impl Owner {
@@ -28,7 +34,7 @@ impl Owner {
         if !handler.has_gate() && !handler.has_reserved() {
             return;
         }
-        let shards = Vec::from_iter(handler.progress.waits.iter().flat_map(|wait| shards_of(wait, cx)));
+        let shards = Vec::from_iter(awaited_shards(handler, cx));
         if shards.into_iter().any(|shard| self.running.handlers.overdue.contains(&shard) || cx.link.is_down(shard)) {
             self.let_go_if_alone(handler);
         }
@@ -36,12 +42,13 @@ impl Owner {
 
     /// A draft has kept the gate for as long as it may.
     pub(super) fn end_patience(&mut self, handler: &mut Handler, cx: &Context) {
-        self.running.handlers.overdue.extend(handler.progress.waits.iter().flat_map(|wait| shards_of(wait, cx)));
+        self.running.handlers.overdue.extend(awaited_shards(handler, cx));
         self.let_go_if_alone(handler);
+        self.give_up_views(handler);
     }
 
-    /// A refusal is an answer too, but the wait that it ends no longer says whom it had asked.
-    pub(super) fn note_refusal_by(&mut self, party: &Name, cx: &Context) {
+    /// For an answer that no wait names: a refusal, or the fetch of a provisional view.
+    pub(super) fn note_answer_from(&mut self, party: &Name, cx: &Context) {
         self.running.handlers.overdue.remove(&cx.link.routes.shard_of(party));
     }
 
@@ -53,7 +60,7 @@ impl Owner {
             return;
         }
         if !overdue.is_empty() {
-            for shard in shards_of(wait, cx) {
+            for shard in shards_of(&wait.on, cx) {
                 overdue.remove(&shard);
             }
         }

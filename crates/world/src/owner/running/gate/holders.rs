@@ -2,6 +2,7 @@
 
 use super::callers::new_token;
 use super::knocks::Stage;
+use super::want::{Keeps, Need, Want};
 use super::{Key, key};
 use crate::context::Context;
 use crate::ledger::{Awaited, Claim, Footprint, Mode, Part, Role, Use};
@@ -204,7 +205,17 @@ impl Owner {
         self.drop_intent(handler);
     }
 
-    /// The same, unless it runs inside another holder.
+    /// For a draft that must run again. If it has the gate and others wait, it lets go, and gives what it then waits for.
+    pub(in crate::owner) fn make_way(&mut self, handler: &mut Handler) -> Option<Want> {
+        let gate = self.gates().of(&handler.start)?;
+        if !gate.holders.is_only_a_draft(handler.id) || gate.line.is_empty() {
+            return None;
+        }
+        self.let_go(handler);
+        Some(Want { need: Need::bare(Keeps::Gate), call: None })
+    }
+
+    /// The same as `let_go`, unless it runs inside another holder.
     pub(in crate::owner) fn let_go_if_alone(&mut self, handler: &mut Handler) {
         if !handler.has_gate()
             || self.gates().of(&handler.start).is_some_and(|it| it.holders.is_only_a_draft(handler.id))
@@ -217,7 +228,7 @@ impl Owner {
         let gate = self.gate_mut(key);
         let was_inherited = gate.holders.get(handler).is_some_and(|holder| holder.tenure == Tenure::Inherited);
         if gate.holders.is_only_a_draft(handler) {
-            gate.line.hurry_writes_behind(handler);
+            gate.line.hurry_short_work_behind(handler);
         }
         gate.holders.0.retain(|holder| holder.handler != handler);
         gate.line.test_those_behind(handler);

@@ -259,11 +259,14 @@ impl Line {
         self.test_all_on(Shelf::Handler(handler));
     }
 
-    /// A draft has had the gate, and may have changed nothing. The writes that it has kept out go before the next draft, or
-    /// they would wait for a whole line of readers. Each takes no time.
-    pub fn hurry_writes_behind(&mut self, draft: u64) {
-        let is_write = |place: &u64| matches!(&self.waiters[place].who, Who::Write(job) if !job.op.is_removal());
-        for place in Vec::from_iter(self.on(Shelf::Handler(draft)).filter(is_write)) {
+    /// A draft has had the gate, and may have changed nothing. The writes and the one-turn handlers that it has kept out go
+    /// before the next draft, or they would wait for a whole line of readers. Each takes no time.
+    pub fn hurry_short_work_behind(&mut self, draft: u64) {
+        let is_short = |place: &u64| match &self.waiters[place] {
+            Waiter { who: Who::Write(job), .. } => !job.op.is_removal(),
+            Waiter { need, .. } => matches!(need, Need::Turn { keeps: Keeps::NothingAndPasses, .. }),
+        };
+        for place in Vec::from_iter(self.on(Shelf::Handler(draft)).filter(is_short)) {
             self.file(place, Some(Shelf::First));
         }
     }
