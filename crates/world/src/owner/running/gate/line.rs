@@ -264,7 +264,9 @@ impl Line {
     pub fn hurry_short_work_behind(&mut self, draft: u64) {
         let is_short = |place: &u64| match &self.waiters[place] {
             Waiter { who: Who::Write(job), .. } => !job.op.is_removal(),
-            Waiter { need, .. } => matches!(need, Need::Turn { keeps: Keeps::NothingAndPasses, .. }),
+            Waiter { need, .. } => {
+                matches!(need, Need::Turn { keeps: Keeps::NothingAndPasses, scope: Some(it), .. } if it.is_short)
+            }
         };
         for place in Vec::from_iter(self.on(Shelf::Handler(draft)).filter(is_short)) {
             self.file(place, Some(Shelf::First));

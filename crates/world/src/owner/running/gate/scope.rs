@@ -61,6 +61,8 @@ pub struct Scope {
     pub may_use_anything: bool,
     /// It has taken a view or the time, and has changed nothing.
     pub only_looks: bool,
+    /// It has ended its handler and has asked no other object, so its next run will take no time either.
+    pub is_short: bool,
     pub source: Option<Use>,
     /// The turn waits for each older reach of its avatar. A send, a timer, a spawn or a callee could otherwise carry a later
     /// event past an earlier one's writes.
