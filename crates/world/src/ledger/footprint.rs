@@ -300,6 +300,10 @@ impl Footprint {
         self.iter().filter(is_premise).collect()
     }
 
+    pub fn fields(&self) -> Footprint {
+        self.iter().filter(|used| used.container().is_some_and(|container| container.is_of(Part::State))).collect()
+    }
+
     pub fn reads(&self) -> Footprint {
         self.iter().filter(|used| used.is_read()).collect()
     }

@@ -21,7 +21,7 @@ use super::surveys::Callees;
 use super::uses::{self, is_awaited};
 use super::votes::Vote;
 use super::want::{Asker, Keeps, Need, Want};
-use super::{LOOK_COST, key};
+use super::{Gate, LOOK_COST, key};
 use crate::context::Context;
 use crate::fast_paths::FastPath;
 use crate::ledger::{Awaited, Claim, Footprint, Mode, Part, Role};
@@ -118,6 +118,20 @@ impl Owner {
         letters
     }
 
+    /// Whether the handler uses a field both now and later, so that its runs go one at a time, and has met a rival for that.
+    /// Such a queue would knock all at once and in vain, and its intents would keep the other object's knocks waiting.
+    fn queues_with_its_like(&self, handler: &Handler, used: &Footprint, reach: &Footprint) -> bool {
+        let Some(Gate { holders, ranks, intents, .. }) = self.gates().of(&handler.start) else { return false };
+        let fields = used.fields();
+        let has_rival = || {
+            handler.draft.as_ref().is_some_and(|draft| draft.seat.wants_gate)
+                || !holders.is_empty()
+                || ranks.by.reaches.first_clash(&fields).is_some()
+                || intents.first_against(Some(&fields), Rank::MAX).is_some_and(|first| first != handler.id)
+        };
+        fields.clashes_with(reach) && has_rival()
+    }
+
     /// Judges a first turn that would otherwise take the gate. None if it must.
     pub(super) fn rule_on_new_reach(
         &mut self,
@@ -145,6 +159,11 @@ impl Owner {
                 return None;
             }
         }
+        let used = uses::of_turn(handler, (frame.looks(), Some(patch)), (actions, false), &self.trades);
+        let reach = handler.reach_with(&code, actions);
+        if !is_reader && self.queues_with_its_like(handler, &used, &reach) && handler.knock_for(actions).is_some() {
+            return None;
+        }
         let mut callees = code.callees.clone();
         for (_, call) in &actions.calls {
             if let Call::Call { id, name, .. } = call
@@ -161,15 +180,14 @@ impl Owner {
         if is_asking && is_reader {
             return Some(waits_for(Want::answer(None)));
         }
-        let used = uses::of_turn(handler, (frame.looks(), Some(patch)), (actions, false), &self.trades);
         let mut scope = Scope::in_reach(handler, &used, (actions, false), &self.trades);
         code.routes.iter().for_each(|field| scope.now.add(Part::Field(field.as_bytes()), Mode::Reads));
-        scope.ahead = handler.reach_with(&code, actions);
+        scope.ahead = reach.clone();
         scope.premises = scope.now.premises();
         if sends(actions) {
             scope.to_end = scope.now.clone();
         }
-        let (past, reach, premises) = (past_of(&scope), scope.ahead.clone(), scope.premises.clone());
+        let (past, premises) = (past_of(&scope), scope.premises.clone());
         self.schedule.queues.charge(LOOK_COST * (past.size() + reach.size()));
 
         let call = timed_call(actions);
