@@ -628,7 +628,7 @@ Up to 94 they are the bugs of 62b93f0, ranked within their kinds. Those from 100
 | [9201](9201-an-unexplained-wait-behind-overdue-writes.md) | An event waited behind overdue writes, and the checker could not say why | Open |
 | [9202](9202-a-split-blinds-the-director.md) | A split of the director's own shard made it forget every report | Fixed |
 | [9203](9203-a-quiet-client-leaves-by-chance.md) | A quiet client left a healthy machine by chance | Fixed |
-| [9100](9100-an-upgrade-calls-back-into-a-reach.md) | A callee's new `_upgrade` cannot call back into a handler that overlaps others | Fixed. Beside later handlers it is a deadlock, as the manual says. |
+| [9100](9100-an-upgrade-calls-back-into-a-reach.md) | A callee's new `_upgrade` cannot call back into a handler that overlaps others | Partly fixed |
 | [9450](9450-a-marked-tick-leaves-its-alarm.md) | A tick under a mark left its alarm behind, which crashed the node or ran an extra tick | Fixed |
 | [9101](9101-an-avatars-send-passes-its-earlier-writes.md) | An avatar's later event can send before its earlier event has written | Fixed |
 | [9900](9900-a-call-behind-a-reader-is-passed.md) | A client's event with no avatar is passed by its later ones, while a reader keeps its call back | Fixed |

@@ -1,5 +1,7 @@
 -- A callee's `_upgrade` calls back while its caller is half done.
 
+local known_bug = require("./known_bug")
+
 local HALL = [[
 local hall = {}
 function hall.register(self) self.state.count += 1; return self.state.count end
@@ -67,11 +69,14 @@ test("its caller overwrites the call back's change no more than a holder does", 
     expect(sim.get("hall:it").state.count, 1)
 end)
 
-test("a later handler that has missed the call back's change leaves a deadlock, which is parted", function()
-    local pending = deploy_during({ "rival", "feed", "feed" })
-    local ok, error = pcall(sim.wait, pending[2])
-    assert(not ok and error.code == "conflict")
-    pcall(sim.wait, pending[3])
+test("beside a later handler that has missed the call back's change, the upgrade still applies once", function()
+    for _, pending in deploy_during({ "rival", "feed", "feed" }) do
+        pcall(sim.wait, pending)
+    end
     expect(sim.send("yard:pet", "number"), 1)
     expect(sim.get("hall:it").state.count, 1)
 end)
+
+test("and its caller finishes", known_bug(9100, "in a circle of calls", function()
+    expect(sim.wait(deploy_during({ "rival", "feed", "feed" })[2]), 1)
+end))

@@ -46,6 +46,7 @@ struct Unconfirmed {
 }
 
 pub enum Confirmation {
+    /// A view or the last read has yet to come.
     Pending,
     Right,
     Wrong,
@@ -173,20 +174,22 @@ impl Handler {
 }
 
 impl Owner {
-    /// For a draft that has been woken for the read at which it has paused. A view that is still pending wakes it again.
+    /// For a paused draft that any of its fetches has woken.
     #[cold]
-    pub(super) fn confirm_views(&mut self, handler: &mut Handler, ticket: Ticket, cx: &mut Context) -> Confirmation {
+    pub(super) fn confirm_views(&mut self, handler: &mut Handler, cx: &mut Context) -> Confirmation {
         let session = handler.client_session();
+        let is_missing = |wait: &Wait| matches!(&wait.on, Awaited::Read { attempt, .. } if attempt.missing > 0);
+        let lacks_last = handler.progress.waits.iter().any(is_missing);
         let turn = &mut handler.turn;
         let mut provisional = turn.recall.provisional.take().expect("it has such views");
-        let (mut is_pending, mut is_wrong) = (false, false);
+        let (mut is_pending, mut is_held, mut is_wrong) = (false, false, false);
         for view in &provisional.views {
             let Asked { on: Awaited::Read { query, attempt, .. }, due_ms, .. } = turn.recall.asked_at_mut(view.at)
             else {
                 unreachable!("it was noted as a read")
             };
             let timeout_ms = due_ms.map_or(0, |due_ms| due_ms.saturating_sub(self.books.now_ms)) as u32;
-            let (event, kind, rests_on) = (&turn.start.event, turn.start.kind, &turn.rests_on);
+            let (event, kind, rests_on, ticket) = (&turn.start.event, turn.start.kind, &turn.rests_on, view.ticket);
             let reader =
                 Reader { event, handler: turn.id, ticket, kind, timeout_ms, session, has_let_go: false, rests_on };
             match self.read(query, None, attempt, reader, &mut turn.needs, cx) {
@@ -195,12 +198,16 @@ impl Owner {
                     query.ids().iter().for_each(|id| self.note_answer_from(id, cx));
                     is_wrong |= answer.ok().as_ref().and_then(version_of) != Some(view.version);
                 }
-                None => is_pending = true,
+                None => {
+                    is_pending = true;
+                    is_held |= attempt.is_held;
+                }
             }
         }
         let confirmation = match (is_pending, is_wrong) {
             _ if provisional.end == 0 => Confirmation::Overdue,
             (true, _) => Confirmation::Pending,
+            (false, false) if lacks_last => Confirmation::Pending,
             (false, true) => {
                 cx.link.witness.note_path(FastPath::WrongView);
                 self.running.handlers.scenes.note_views(turn.start.life, false);
@@ -215,7 +222,19 @@ impl Owner {
             }
         };
         turn.recall.provisional = Some(provisional);
+        // A transfer is about to change what it has counted, so the gate would keep others out for nothing.
+        if is_held {
+            self.let_go_if_alone(handler);
+        }
         confirmation
+    }
+
+    /// Has a draft look at its provisional views, if this is the ticket of one.
+    pub(super) fn wake_for_view(&mut self, id: u64, ticket: Ticket) {
+        let handler = &self.running.handlers.by_id[&id];
+        if handler.is_paused() && handler.unconfirmed().iter().any(|view| view.ticket == ticket) {
+            self.wake(id, handler.progress.waits[0].ticket);
+        }
     }
 
     /// One of a paused draft's deadlines has passed. If it has provisional views, it runs again without them.

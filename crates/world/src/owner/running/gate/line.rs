@@ -7,7 +7,7 @@
 //! ones from starting what would keep it out. It stops doing so while it waits for an overdue letter, or one failed
 //! callee would stall everyone.
 //!
-//! A read or a trade waits for the letters to its target. A draft that meets those twice *reserves* the target, which bars
+//! A read or a trade waits for the letters to its target. A draft that meets those *reserves* the target, which bars
 //! later letters to it until the draft has had its answer and its turn.
 //!
 //! A reach or a reservation keeps out only some events, where a holder keeps all in their order. So an event that waits for
