@@ -41,6 +41,7 @@ One page for each design decision: the problem, the options with their numbers, 
 - [The whitelist](whitelist.md) of plain code, and [circles](circles.md) of calls
 - [A handler has one state](one-state.md), and [cheap waits](cheap-waits.md): `world.all`, and handlers that end with their letter
 - [Drafts](drafts.md): when a turn runs again, and what it may reuse
+- [Provisional views](provisional-views.md): how a contested handler makes several fresh reads in one round trip
 - [Lanes](lanes.md), which replaced [lines behind a paused handler](lines.md)
 - [The check of sleeps](check-of-sleeps.md) at deploy, which replaced [the trace and second looks](second-looks.md)
 - [Stored handlers that the check refuses](barred-handlers.md) fail before they do anything

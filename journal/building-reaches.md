@@ -64,6 +64,18 @@ What remains is what the manual calls half done. A younger handler's emits, lett
 A draft keeps its answer while it waits in the line, so a chance clash costs no second knock. The first knock from elsewhere takes such an intent away. After four knocks a draft takes the gate, so it cannot starve.
 A first knock goes out beside the survey, and keeps back its client's later events as a question does. Otherwise one client's tickets came in the order of their targets' round trips.
 
+### Handlers that cannot overlap
+
+A purse that lowers its gold, calls another and then reads its gold has a reach, but its runs go one at a time. A queue of those all knocked at once, and their intents kept the other purse's knocks waiting.
+They also counted as askers, so a queue that was too long refused no one, and its events timed out. Now a handler that uses one field both before and after its wait holds, once it has met a rival for that field (`queues_with_its_like`).
+
+`workloads/circles` on five nodes, in quick builds on four busy cores, for one run of 8 s each. The figures are answers a second, timeouts and refusals. No run had a `conflict`.
+
+| Objects, rate and round trip | 0.3.0 | Before | After |
+|---|---|---|---|
+| 60 at 600 a second, 0 ms | 573, 5, 39 | 414, 439, 979 | 580, 0, 19 |
+| 600 at 1,000 a second, 40 ms | 850, 17, 1,090 | 777, 846, 828 | 856, 50, 990 |
+
 ## What an independent attack found
 
 Each of these gave another result than 0.3.0, and each has a case in `reaches.test.luau`. The seeds had found none of them.

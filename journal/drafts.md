@@ -12,7 +12,7 @@ Its claim for starved turns did not stop plain writes (381). A fresh read waited
 | A vote | It is reused for an equal trade | `recall.rs` |
 | A fresh answer | It is reused while the times and versions that the script had seen are the same, nothing that it had read has changed, and no receipt has come that could have changed the target | `rivalries.rs` |
 | A refusal | The same, or by any run that has no effect | `drafts.rs` |
-| Starvation | Asking again is a setback. After two the draft takes the gate, and lets go if its answer is overdue | `drafts.rs` |
+| Starvation | Asking again is a setback. After two the draft takes the gate, and lets go if its answer is overdue. Its fresh reads then [overlap](provisional-views.md). | `drafts.rs` |
 | A fresh fetch | Its owner answers once the object's changes so far are saved | `reading/readers.rs` |
 
 ## Choices
