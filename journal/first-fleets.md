@@ -100,7 +100,7 @@ This is the minute at 20 million, but for the first three rows. A machine has ei
 
 Two machines were profiled, but their files were too large to fetch with the others, and were lost.
 
-### What to try next
+### What was to be tried next
 
 1. Run 0.3.0 and this build in turn on a fleet that shows the same cost. Bundles follow sessions and shards, so 48 machines with 500 sessions and 13 shards a node should show it, at a quarter of the price.
 2. Give the world fewer pairs: four nodes a machine, one or two shards a node, and one session for each driver. That is a better shape, and no gain of the code.
@@ -112,23 +112,81 @@ Two machines were profiled, but their files were too large to fetch with the oth
 One host has no tunnel, and cannot give a switch the links of a large grid while its nodes have real work. This takes 49 servers and 19 drivers, with the large fleet's rate for each machine and its 504 sessions.
 Each session then sends each machine and each shard as much as it did there. It profiles a switch, a node and a driver, runs 0.3.0 under the same driver, and tries longer beats, clients' shortcuts and fewer shards.
 
+The build was `685fb724`, as a `quick` build with trial settings. Each row is one run of 8 s at 5.4 million events a second, after 10 s of warm-up. No answer was wrong. The fleet cost 63 core-hours.
+
+| Run | Sessions; shards | Answered, millions | Server µs an event, and the switches' part | Bundles sent; forwarded, for each event | The median switch runs |
+|---|---|---|---|---|---|
+| As it was, twice | 504; 980 | 3.8, 2.6 | 38, 10; 51, 13 | 1.6; 5.7 and 2.1; 7.7 | 77%, 71% |
+| 0.3.0, with the same driver | 504; 980 | 2.3 | 60, 17 | 2.5; 9.0 | 82% |
+| Beats and clients' rounds of 4 ms | 504; 980 | 3.5 | 41, 10 | 1.4; 5.2 | 70% |
+| The same, with shortcuts | 504; 980 | 3.9 | 36, 9 | 1.3; 2.5 | 72% |
+| Rounds of 4 ms, and one shard a node | 504; 196 | 4.8 | 27, 7 | 1.0; 3.5 | 73% |
+| With shortcuts too | 504; 245 | 4.2 | 36, 8 | 1.0; 2.1 | 71% |
+| The same, with fewer sessions | 133; 245 | 5.25 | 25, 5 | 0.45; 0.8 | 55% |
+
+- **It is no regression from 0.3.0,** which answered less than either run of this build.
+- **A wrong guess:** the switch was thought to be full of system calls and TLS. Its profile has 73% in its own code, mostly misses of the cache for each bundle. [The switch in a fleet](switch-in-a-fleet.md) has what was done about that.
+- **The large fleet's clients had no shortcuts.** Their threshold grew with the grid's side, so each request and answer crossed two other machines, twice. The threshold now stops growing at seven links.
+- **A full switch lost its beat.** It counted 78 beats a second, and sent about 235 rounds. Each step paid for at most one period, so a switch whose steps took longer never came into debt. Bursts that follow each other are now paid in full.
+- One shard a node is cheaper, but a single loan then doubles the borrower's load.
+
 ## 6. Does the world's share fit when a driver counts as one client?
 
 The last fleet showed that the cost follows the pairs of a session and a shard. `bench --one-client` divides those by a driver's threads. Traffic between machines also grows with the grid, which 49 machines hardly show.
 So this takes 100 servers and 33 drivers, at the share that 192 would have. It also tries direct links for busy clients, and senders that follow a machine's real pace.
+
+The same build ran with these trials, at 10.4 million events a second after 15 s of warm-up. Each row is one run, of 8 s or the last of 30. No answer was wrong. The fleet cost 111 core-hours.
+
+| Run | Nodes a machine | Errors | Server µs an event, and the switches' part | Bytes for each event | Packets a second for each machine | Median, ms |
+|---|---|---|---|---|---|---|
+| `--one-client` alone | 6 | 1.9% | 29.4, 5.9 | 856 | 10,650 | 91 |
+| A kept beat, followed by senders, and a direct link to every machine that fills one | 6 | 1.8% | 28.3, 5.6 | 681 | 12,500 | 95 |
+| A kept beat, followed by senders | 6 | 0.7% | 27.6, 5.5 | 821 | 8,900 | 86 |
+| The same, with clients' rounds of 4 ms | 5 | 0.3% | 26.3, 5.3 | 827 | 9,300 | 76 |
+
+- **The share fits, and the switch is no longer first.** It ran for 56 to 60% of the time. That is a better shape of load, and mostly no gain of the code.
+- **The errors come from the five to ten machines that their hosts slow,** by two to five cores, and follow those hosts more than the trials. Such a machine throttled its clients, handed its shards over as sick, and had them back while it was still slow.
+  [Slow machines](slow-machines.md) has the changes that followed.
+- Direct links saved a sixth of the bytes for two fifths more packets, and no CPU. They are commit `bea9bbc8`, which was taken out again.
 
 ## 7. Why do threads stand in line on a machine that is two fifths idle?
 
 Each node and switch of the last fleet waited for a core for a fifth of the time. That may come from how a guest's kernel places threads that wake together, which depends on the hypervisor and the tunnel.
 This takes twelve servers and four drivers, and tries the switch at a higher priority, nodes that preempt nobody, and a core for each.
 
+Each machine had five nodes and 108,000 events a second. Each cell has two runs of 6 s. The fleet cost 11 core-hours.
+
+| Trial | Beats a second | Server µs an event | Kernel's cores | A node stands in line | Median, ms |
+|---|---|---|---|---|---|
+| None | 352, 353 | 22.1, 24.0 | 1.8 | 16%, 18% | 43, 40 |
+| Nodes preempt nobody | 347, 278 | 24.8, 25.0 | 1.8 | 18%, 20% | 47, 58 |
+| The switch has a higher priority | 358, 353 | 23.3, 23.5 | 1.8 to 1.9 | 18%, 20% | 37, 45 |
+| A core for each | 186, 161 | 19.5, 20.8 | 1.4 | 7%, 8% | 39, 56 |
+| Only the switch has a core of its own | 177, 175 | 21.2, 19.4 | 1.4 | 9%, 9% | 50, 51 |
+
+**Scheduling gained nothing, and an accident showed what does.** A switch that is kept to one core takes the machine for a small one, and halves its beats. That saved an eighth of the servers' CPU and a quarter of the kernel's, for about 7 ms at the median.
+These machines' nodes overran a beat of 2 ms all the time. So a full machine among many now beats every 4 ms. It goes back once its nodes answer within two thirds of that.
+
 ## 8. Does the city load and run on 32 machines now?
 
 This repeats question 2, with 32 servers of four cores and two nodes, and five drivers. It then rolls the frozen city from 0.3.0 to this build under load.
 
+The build was that of question 6. Each row is one run. No answer was wrong. The fleet cost 34 core-hours.
+
+| Run, at 320,000 events a second on 6.4 million objects | Answered | Errors | Server µs an event | Bytes for each event |
+|---|---|---|---|---|
+| The full city, with 615,000 scripts | 313,000 | **1.9%** | 132 | 2,100 |
+| The frozen city on 0.3.0 | 233,000 | 27% | 192 | 7,900 |
+
+- The deploys took 39 s, and the fill 25.
+- **Three quarters of the errors are calls two deep at the most popular guilds.** Such a handler [holds its object](building-reaches.md), here for about 200 ms.
+- The roll ran at half that rate, and **its `upgrade finish` timed out** on the first page of scripts that it checked. That is bug 10502. The fleet's script lost the run's report with it.
+
 ## 9. Can a one-core machine carry the brief's 10,000 events a second?
 
 There the node, the switch and the tunnel share one core, and the beat is as long as that core needs. This takes 121 such servers and four drivers, before a thousand are tried.
+
+It can. At 1.21 million events a second no request failed, in one run of 10 s. The median was 99 ms and a purchase's 199, with beats 10 ms apart. The node took 0.29 of the core, and the tunnel and the disk's threads about as much. The fleet cost 8 core-hours.
 
 ## 10. Does the brief's test bed hold?
 
@@ -136,3 +194,23 @@ On 121 one-core machines no request failed. A thousand have a grid of three dime
 This takes the most that can be had: 968 servers and 32 drivers. Ten servers, drawn at random, then crash.
 
 A thousand machines were refused, and 500 was the most on offer. So the run has 484 servers and 16 drivers, which still make three dimensions.
+
+The build was `d5e84c5f`, as a `quick` build, with five million objects, `--one-client` and 4.84 million events a second. No answer was wrong, and every item was accounted for. The fleet cost 165 core-hours.
+
+| Run | Errors | Median; a purchase's; the worst p99, ms | Server µs an event | Bare round trip: p50, p99 |
+|---|---|---|---|---|
+| Calm, for 20 s after a minute | 0.012% | 122; 257; 510 | 35 | 2.2, 28 ms |
+| Ten crash for 12 s, in 40 s | **0.39%**, and 1.25% that one driver never sent | 144; 295; none | 36 | 2.5, 30 ms |
+
+- The second run's first driver had 4.4 cores withheld and ran 2.2 s late throughout, so its timeouts are among those errors. The other fourteen had medians of 126 to 196 ms. Two of the victims were members of the same shards, which had to wait for them.
+- An event cost 2.8 bundles sent and 5.4 forwarded, and 1,660 bytes. A machine was about four fifths busy, with beats 12 ms apart. **Those beats make the waits:** a purchase meets about eighteen of them.
+- The first try at the crash hung, since the tunnel of the machine that keeps the others in step had failed. It was run again without that machine.
+
+## 11. Does the whole world fit now?
+
+A hundred machines carried the share with 0.3% errors, before the cheaper switch, the longer beat and the changes to loans. Only the whole fleet shows a grid of fourteen by fourteen, and how bad the worst of 192 hosts is.
+This takes 192 servers and 64 drivers, with a profile-guided build. After a calm minute with the concert, four machines that were drawn at random lose power.
+
+## 12. Does the city hold on larger machines, and through a roll?
+
+Four cores left the city's nodes little room, and 0.3.0 none. This takes 32 servers of eight cores with four nodes, and repeats question 8 with that build.
