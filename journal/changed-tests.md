@@ -828,3 +828,8 @@ Two tests require that every method of a client is tried: through nginx, and wit
 |---|---|---|
 | A creator is told who can make an offer | It filled in an avatar, and read the refusal | That field is off, so the test reads the same words beside it. `refusals.test.js` requires that the field is off. |
 | A failover shows on the cluster page | A new tab said which node had last become an owner, and when | A new tab must show the same line as the first, which also names the node that failed |
+
+## Loans under slow hosts
+
+A test of the director's model required loans to leave under 0.6 of the refusals that no director would. It now allows 0.67 for spells of 4 s, and 0.6 for its other three cases.
+In the model, a machine's sickness now ends when it is empty, which helps the fleet with no director. And [keeping a sick machine's shards away](slow-hosts.md#the-throttle-hid-the-sickness) costs a little when spells are short. A second reader agreed, since the test guards no promise.

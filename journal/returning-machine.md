@@ -95,3 +95,15 @@ At 80,000, which those cores barely carry, 146,387 failed from the pause until t
 
 An operator could name the machine each time: all 735 takeovers for silence in the collected logs named the failed one, and `status` listed it as down and named the
 machines that had lent shards. But a machine that loses power loses its latest log lines, and the director's `slow machine` lines went that way.
+
+## A return on 184 machines
+
+On [the whole world's fleet](first-fleets.md#4-what-does-the-whole-world-do), 37,000 to 49,000 requests failed in each of the four seconds after four machines returned. That is about half of those machines' share, or most of one driver's. Its logs were not kept, and **the errors did not show again on a smaller scale.**
+
+| Try, on `685fb724` | Result |
+|---|---|
+| 36 simulated machines in a grid. One loses power for 3 s, and its messages are counted by kind. | No error. In no quarter of a second did it send over 1.3 times its usual bundles, so no storm of subscriptions, ties or resends comes with a return. |
+| Nine machines of three real nodes on one host, at 45,000 a second. One has a single core, and crashes for 10 s. | No error. Its shards' longest wait at the return was 310 ms, and bystanders' p99 stayed within 1.2 times the usual. |
+| Sixteen such machines of two nodes, short of cores | No error |
+
+The likeliest cause is a machine that is slow while its caches are cold. Its frames then come late, and its shards throttle about half of their load, as [on slowed hosts](slow-hosts.md#the-throttle-hid-the-sickness). The change there covers new owners too. That is a guess.

@@ -46,3 +46,38 @@ The third column was measured with a bound of 90% on a borrower's time. The boun
 | The borrowing node's own delay should count, beside its machine's | No change |
 
 The code of those five was not kept.
+
+## The throttle hid the sickness
+
+On 100 machines at 10.4 million events a second, nearly all of the 0.3 to 0.7% of errors were requests that clients refused themselves, on a slowed machine's word. The logs of two runs show three kinds of spell.
+
+| Spell | Seconds of throttle, summed over the machine's shards | Why |
+|---|---|---|
+| The machine became sick within about a second, and handed everything over | 8 to 30 in most | Its heirs usually refused nothing. |
+| It was throttled and never sick, until the director lent its shards or the host relented | 30 to 210 | The throttle aims at frames that are 45 ms late. A slowed switch is late mostly with others' traffic, so the shards refused about half of their load. That kept round trips just under the limit for sickness. |
+| It took everything back 6 s after its sickness, and relapsed | 5 to 88 | An empty machine looks well. The director knew nothing of its sickness. |
+
+| Change | Its gain |
+|---|---|
+| A shard is excused 250 ms of lateness, while the node's log peers are on time and the shard has under 1.5 times its usual load. | In the throttle's test, frames that are 250 ms late cost no request. In the simulator, one of five machines lost 70% of its speed, and 115 requests were refused where 133 had been. The model has no throttle. |
+| A sick node says so, and the director turns what it has handed over into loans. They last 15 s, and then return an eighth at a time. | In the model, a machine that stays slow caused 4 handovers in 45 s, where it had caused 158. With spells of 4 s, refusals rose from 0.39 to about 0.46%, since heirs stay full for longer. |
+| A partner passes shards on only if its threads are busy for two thirds of the time, and the next machine passes none further. | 954 handovers became 737, at a load of 0.5. A city's fill on 32 machines had set off hundreds. |
+| A late node whose thread rests for a third of the time is not hot. | None in the model. That city had lent and split shards at 12% of a core against a mean of 10%, because one object's queue refused. |
+
+For these figures, a machine in the model is sick only while it is full. A hold of a minute for the sick had fewer handovers, and slightly more refusals.
+
+## Real processes
+
+Six machines of two nodes ran `world` on eight cores of one host, with logs in memory. One machine was then confined to a core that it shared with busy loops. No answer was wrong.
+
+| The slowed machine | Build | Errors | Its requests' waits |
+|---|---|---|---|
+| Shared its core with two loops, at 66,000 a second | `685fb724` | None | Up to 260 ms, and usual again after 15 s |
+| | A draft of `8781c8b4` | None | Up to 215 ms, and usual again after 23 s |
+| With five loops, at 90,000, twice each in turn | `685fb724` | 12,514 and 4,698, of 2.7 million | Up to 2 s, for the first 3 s |
+| | A later draft | 10,099 and 13,412 | The same |
+
+**These runs show no gain.** Their borrowers had room, and the slowed machine's threads starved before its frames were late, so neither new rule came into play. A mild delay now lasts longer, since shards leave in smaller steps.
+In the second case the machine became sick 1 to 1.7 s after the fault. By then its backlog was near its deadlines.
+
+A node could call itself sick as soon as it does much less work than it lately did with ease. That was not built. It would gain about half a second here, and it cannot know whether its heirs have room.

@@ -625,7 +625,7 @@ Up to 94 they are the bugs of 62b93f0, ranked within their kinds. Those from 100
 | [8904](8904-nothing-is-lent-at-the-bound.md) | Nothing was lent once every node had 64 shards | Fixed |
 | [8905](8905-a-split-by-hand-before-the-finish.md) | A shard could be split by hand before an upgrade's finish | Fixed |
 | [8701](8701-a-half-restored-world-serves-replicas.md) | A half-restored world answered reads of replicas, and streams | Fixed, but for a node that owns no shard |
-| [9201](9201-an-unexplained-wait-behind-overdue-writes.md) | An event waited behind overdue writes, and the checker could not say why | Open |
+| [9201](9201-an-unexplained-wait-behind-overdue-writes.md) | An event waited behind overdue writes, and the checker could not say why | No fault found; the checker lacks a span |
 | [9202](9202-a-split-blinds-the-director.md) | A split of the director's own shard made it forget every report | Fixed |
 | [9203](9203-a-quiet-client-leaves-by-chance.md) | A quiet client left a healthy machine by chance | Fixed |
 | [9100](9100-an-upgrade-calls-back-into-a-reach.md) | A callee's new `_upgrade` cannot call back into a handler that overlaps others | Partly fixed |
