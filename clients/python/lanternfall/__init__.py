@@ -3,6 +3,7 @@
 from .async_client import AsyncClient
 from .client import Client
 from .diagnosis import TimedWait, Top, TopRow, Trace, Traces
+from .errors import FinalError
 from .values import (
     Delete,
     Delivery,
@@ -34,6 +35,7 @@ __all__ = [
     "Delivery",
     "Emit",
     "FeedEntry",
+    "FinalError",
     "Frame",
     "FrameEvent",
     "FrameResults",

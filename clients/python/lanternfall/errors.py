@@ -10,7 +10,7 @@ TRANSIENT = frozenset({"overloaded", "refused", "stale", "timeout"})
 
 
 class FinalError(LanternfallError):
-    """The node has called it the outcome of every try of its request. Any other error speaks only for its own."""
+    """The request's outcome, even if its code is `timeout`: a resend under the same key gets the same error."""
 
 
 class UnsentError(LanternfallError):

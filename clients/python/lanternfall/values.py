@@ -8,7 +8,9 @@ Items = Mapping[str, int]
 
 
 class LanternfallError(Exception):
-    """A request failed. After `timeout` a change may still apply, once: resend it soon with `key` to learn.
+    """A request failed.
+
+    After a `timeout` that is no `FinalError`, a change may still apply, once: resend it soon with `key` to learn.
 
     `had_effect` is true if a handler failed after an effect. That effect stands, so a new request would repeat it.
     """

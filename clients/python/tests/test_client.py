@@ -384,8 +384,19 @@ class HealthyCluster(unittest.TestCase):
         code = "\n".join(re.findall(r"```python\n(.*?)```", manual, re.DOTALL))
         code = code.replace("from_cluster_file()", f"from_cluster_file({str(self.cluster.file)!r})")
         code = code.replace('"examples/', f'"{REPOSITORY}/examples/')
+        code += f"""
+world = Client.from_cluster_file({str(self.cluster.file)!r})
+print(buy(world, "fay", offer).result)
+world.deploy("away", "return {{ buy = function() error({{ code = 'timeout', message = 'away' }}) end }}")
+world.set_script("orchard:stall", "away")
+try:
+    buy(world, "fay", offer)
+except FinalError as error:
+    print(error.code)
+"""
         run = subprocess.run([sys.executable, "-c", code], cwd=REPOSITORY / "clients/python", capture_output=True)
-        self.assertEqual(run.stdout.decode(), "enjoy\n{'apple': 1, 'coins': 40}\n1000\n", run.stderr.decode())
+        expected = "enjoy\n{'apple': 1, 'coins': 40}\n1000\nenjoy\ntimeout\n"
+        self.assertEqual(run.stdout.decode(), expected, run.stderr.decode())
 
 
 class SecureCluster(unittest.TestCase):

@@ -28,7 +28,10 @@ export interface Refusal {
   final?: boolean;
 }
 
-/** A request failed. After `timeout` a change may still apply, once: send it again soon with `key` to learn. */
+/**
+ * A request failed. After a `timeout` that is no `FinalError`, a change may still apply, once: send it again soon
+ * with `key` to learn.
+ */
 export class LanternfallError extends Error {
   override readonly name = "LanternfallError";
   readonly code: Code;
@@ -50,7 +53,7 @@ export class LanternfallError extends Error {
   }
 }
 
-/** The node has called it the outcome of every try of its request. */
+/** The request's outcome, even if its code is `timeout`: a resend under the same key gets the same error. */
 export class FinalError extends LanternfallError {}
 
 /** Whether the same request, under the same key, could still end otherwise. */

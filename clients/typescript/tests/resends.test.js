@@ -3,7 +3,7 @@
 import assert from "node:assert/strict";
 import { after, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
-import { Client } from "lanternfall";
+import { Client, FinalError } from "lanternfall";
 import { NotSent } from "../dist/exchange.js";
 import { losingProxy, serve, startCluster } from "./cluster.js";
 
@@ -111,6 +111,15 @@ test("a refusal that the key keeps is the outcome, and a proxy's is not", async 
   );
   await assert.rejects(new Client([node], "token").delete("r:a", { key: "k" }), { code: "stale" });
   assert.equal(tries, 2);
+});
+
+test("a caller can tell a timeout that the key keeps from one that is in doubt", async (scope) => {
+  for (const cause of ["kept", undefined]) {
+    const node = await standIn(scope, (_, response) => refuse(response, 504, { code: "timeout", cause }));
+    const client = new Client([node], "token", { timeout_ms: cause ? 60_000 : 300 });
+    const error = await failureOf(client.send("r:a", "buy", { key: "k" }));
+    assert.deepEqual([error.code, error instanceof FinalError], ["timeout", cause === "kept"]);
+  }
 });
 
 test("another object's success under the same key settles nothing", async (scope) => {

@@ -72,6 +72,26 @@ fn the_demo_carries_on_where_it_stopped() {
 }
 
 #[test]
+fn a_timeout_that_is_its_keys_outcome_is_not_to_be_resent() {
+    let cluster = Cluster::start(4);
+    let script = r#"return { go = function(self, event)
+        if event.args then world.write("r:b", { add = { n = 1 } }) end
+        error({ code = "timeout", message = "the buyer is away" })
+    end }"#;
+    fs::write(cluster.dir().join("s.luau"), script).unwrap();
+    for line in ["deploy s.luau", "spawn r:a --script s", "spawn r:b"] {
+        succeed(&mut command(&cluster, line));
+    }
+    for (line, had_effect) in [("send r:a go --key one", false), ("send r:a go true --key two", true)].repeat(2) {
+        let output = command(&cluster, line).output().unwrap();
+        let told = String::from_utf8(output.stderr).unwrap();
+        assert!(told.starts_with("error: timeout") && !told.contains("--key"), "{told}");
+        assert_eq!((output.status.code(), told.contains("use a new key")), (Some(1), !had_effect), "{told}");
+    }
+    assert_eq!(answer(&cluster, "send r:a go --key one")["error"]["cause"], "kept");
+}
+
+#[test]
 fn check_shows_the_line_of_each_mistake() {
     let folder = tempfile::tempdir().unwrap();
     for (mistake, named) in [("return = 1", "'='"), ("world.raed('ada')", "raed"), ("visits += 1", "self.state")] {
@@ -296,4 +316,5 @@ fn exit_codes_tell_a_refusal_from_an_unknown_outcome() {
     let shown = String::from_utf8(command(&cluster, "status").output().unwrap().stdout).unwrap();
     assert!(shown.contains(&format!("machine {} is down", cluster.file.nodes[0].address)), "{shown}");
     assert_eq!(answer(&cluster, "get a")["script"], "s");
+    assert!(shown.contains("no shard waits for a node"), "{shown}");
 }

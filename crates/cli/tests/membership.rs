@@ -109,6 +109,7 @@ fn after_a_blackout_status_asks_for_the_word_that_bars_a_dead_nodes_disk() {
 
     cluster.start_all(&[1, 2, 3]);
     wait_for("the advice", || status(&cluster).contains("8 shards are not served until node 4 is back").then_some(()));
+    assert!(status(&cluster).contains("some shards wait for a node"));
     assert!(status(&cluster).contains("`lanternfall drain 4 --lost`. That loses nothing"));
     let revoked = made["token"].as_str().unwrap();
     assert!(refusal(drain(&cluster, 4).args(["--lost", "--token", revoked])).contains("revoked"));

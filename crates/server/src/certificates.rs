@@ -9,6 +9,8 @@ use anyhow::{Context, Result, bail, ensure};
 use lanternfall_client::transport::SERVER_NAME;
 use rcgen::{BasicConstraints, CertificateParams, CertifiedIssuer, DnType, ExtendedKeyUsagePurpose, IsCa};
 use rcgen::{KeyPair, KeyUsagePurpose};
+use rustls::pki_types::{CertificateDer, ServerName, pem::PemObject};
+use rustls::{client::verify_server_name, server::ParsedCertificate};
 use std::collections::BTreeSet;
 use std::{fs, io, net::IpAddr};
 use x509_parser::{extensions::GeneralName, pem::parse_x509_pem};
@@ -49,6 +51,13 @@ impl Credentials {
         };
         let path = self.path(CERTIFICATE_FILE);
         read().with_context(|| format!("cannot read the names in {}", path.display()))
+    }
+
+    /// Whether a client that checks names, such as a browser, accepts the nodes' certificate at this host.
+    pub fn certifies(&self, host: &str) -> Result<bool> {
+        let certificate = CertificateDer::from_pem_slice(self.read_text(CERTIFICATE_FILE)?.as_bytes())?;
+        let name = ServerName::try_from(host.trim_matches(['[', ']']))?;
+        Ok(verify_server_name(&ParsedCertificate::try_from(&certificate)?, &name).is_ok())
     }
 
     /// Replaces the authority and the certificate at once, and gives up any rolling renewal.
@@ -153,7 +162,9 @@ mod tests {
     fn names_and_addresses_are_read_back() {
         let dir = tempfile::tempdir().unwrap();
         let names = ["*.example.net", "10.0.0.1", "[fd00::7]"].map(String::from);
-        let read = Credentials::create(dir.path(), &names).unwrap().certified_names().unwrap();
-        assert_eq!(Vec::from_iter(read), ["*.example.net", "10.0.0.1", "fd00::7"]);
+        let credentials = Credentials::create(dir.path(), &names).unwrap();
+        assert_eq!(Vec::from_iter(credentials.certified_names().unwrap()), ["*.example.net", "10.0.0.1", "fd00::7"]);
+        let hosts = ["a.example.net", "10.0.0.1", "[fd00::7]", "localhost", "example.net", "10.0.0.2"];
+        assert_eq!(hosts.map(|host| credentials.certifies(host).unwrap()), [true, true, true, true, false, false]);
     }
 }

@@ -2,7 +2,7 @@
 
 use lanternfall_client::{Call, Client, keys};
 use lanternfall_model::protocol::{Key, Reply};
-use lanternfall_model::{Code, Error};
+use lanternfall_model::{Cause, Code, Error};
 
 /// Begins the lasting keys that a command makes.
 const MADE_HERE: &str = "lf0-";
@@ -47,9 +47,17 @@ pub fn naming_in(key: &Key, failure: anyhow::Error) -> anyhow::Error {
     failure.downcast().map_or_else(|other| other, |error| naming(key, error).into())
 }
 
-/// Ends a timeout's message with the way to settle it.
+/// Whether the change may have applied, or may yet. A timeout that is its key's outcome leaves no such doubt.
+pub fn is_in_doubt(error: &Error) -> bool {
+    error.code == Code::Timeout && !error.is_final()
+}
+
+/// Ends the message with what to do next, if that depends on the key.
 pub fn naming(key: &Key, error: Error) -> Error {
-    if error.code != Code::Timeout {
+    if *error.cause() == Cause::Kept && !error.had_effect {
+        return error.reworded(format!("{}; nothing was done, so to try again, use a new key or none", error.message));
+    }
+    if !is_in_doubt(&error) {
         return error;
     }
     let soon = if matches!(key, Key::Made { .. }) { " within two minutes" } else { "" };

@@ -215,12 +215,13 @@ impl Common {
         let message = format!("{failure:#}{note}");
         let is_json = self.json && !failure.is::<gathered::Incomplete>();
         if is_json {
-            say_json(&json!({ "error": code.because(message_of(failure, code)).with_effect(had_effect) }));
+            let message = message_of(failure, code);
+            say_json(&json!({ "error": error.map_or_else(|| code.because(&*message), |it| it.reworded(&*message)) }));
         }
         if !is_json || terminal::is_output_lost() {
             warn(format_args!("{} {}", console::style("error:").for_stderr().red().bold(), escaped(&message)));
         }
-        if code == Code::Timeout { ExitCode::from(OUTCOME_UNKNOWN) } else { ExitCode::FAILURE }
+        if error.is_some_and(doubt::is_in_doubt) { ExitCode::from(OUTCOME_UNKNOWN) } else { ExitCode::FAILURE }
     }
 }
 

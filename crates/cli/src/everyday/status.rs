@@ -75,6 +75,7 @@ pub async fn run(args: Args, common: &Common) -> anyhow::Result<()> {
         say_json(&status);
         return Ok(());
     }
+    let shards_wait = ["waiting", "awaited", "ended"].iter().any(|list| !status[list][0].is_null());
     let rows = if args.all { usize::MAX } else { TABLE_ROWS };
     if is_operator {
         let doubled = Option::<Vec<Doubled>>::deserialize(&status["doubled"])?.unwrap_or_default();
@@ -90,7 +91,7 @@ pub async fn run(args: Args, common: &Common) -> anyhow::Result<()> {
         let placement = Option::<Placement>::deserialize(&status["placement"])?.unwrap_or_default();
         let risks = risks.chain(super::shards::warnings(&placement)).chain(describe_fullness(&nodes));
         let risks = risks.chain(describe_bare_names(&bare_names, rows)).collect();
-        show_nodes(nodes, &Vec::deserialize(&status["machines"])?, risks, rows);
+        show_nodes(nodes, &Vec::deserialize(&status["machines"])?, shards_wait, risks, rows);
         super::zones::describe(&status, rows).iter().for_each(say);
         if !placement.moves.is_empty() {
             say("\nThe latest moves of shards:");
@@ -121,10 +122,15 @@ fn describe_bare_names(BareNames { count, first }: &BareNames, rows: usize) -> O
     (*count > 0).then(|| format!("creators' objects have bare names: {}{rest}. {advice}", shown.join(", ")))
 }
 
-fn show_nodes(mut nodes: Vec<Node>, machines: &[MachineLoad], mut risks: Vec<String>, rows: usize) {
+fn show_nodes(mut nodes: Vec<Node>, machines: &[MachineLoad], shards_wait: bool, mut risks: Vec<String>, rows: usize) {
     let up = nodes.iter().filter(|node| node.up).count();
     let objects: u64 = nodes.iter().map(|node| node.objects).sum();
     say(format_args!("{up} of {} nodes up, with {objects} objects and scripts", nodes.len()));
+    say(match (shards_wait, nodes.iter().all(|node| node.ready)) {
+        (true, _) => "some shards wait for a node, and serve nothing meanwhile",
+        (false, true) => "no shard waits, and every node is ready",
+        (false, false) => "no shard waits for a node",
+    });
     if nodes.iter().any(|node| node.restoring) {
         say("a restore has not finished, so the cluster serves no object");
     }
@@ -134,9 +140,12 @@ fn show_nodes(mut nodes: Vec<Node>, machines: &[MachineLoad], mut risks: Vec<Str
     if let Some(warning) = describe_crowding(&nodes) {
         say(warning);
     }
-    let counted = nodes.iter().filter(|node| node.has_generation_counter).count();
-    let rule = if counted < up { ", so load no other from a snapshot of its memory" } else { "" };
-    say(format_args!("{counted} of {up} running nodes can read a hypervisor's generation counter{rule}"));
+    say(match nodes.iter().filter(|node| node.up && !node.has_generation_counter).count() {
+        0 => "every running node has a generation counter".into(),
+        blind => format!(
+            "{blind} nodes have no generation counter: if they are virtual machines, never revert them to a memory snapshot"
+        ),
+    });
     show_machines(machines, rows);
     risks.extend(
         nodes.iter().filter_map(|it| Some(format!("node {} is not ready: {}", it.id, it.why_unready.as_ref()?))),

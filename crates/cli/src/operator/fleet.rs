@@ -52,6 +52,9 @@ pub fn run_host(args: HostArgs) -> Result<()> {
             continue;
         }
         let place = hosts.place(node.id)?;
+        if !seen.contains(&place.address()) {
+            args.founding.security.missing_name(&place.host).inspect(|advice| warn(advice));
+        }
         let mut origin = vec!["--join".into(), args.join.join(","), "--at".into(), place.to_string()];
         origin.extend((!hosts.is_alone(place)).then(|| "--attach".into()));
         origin.push(format!("--joiners={}", addresses.iter().filter(|it| **it == place.address()).count()));

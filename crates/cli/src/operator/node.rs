@@ -60,6 +60,7 @@ pub fn run(args: Args) -> Result<()> {
         }
         None => {
             let place = args.at.as_ref().expect("clap requires --id and --hosts, or --join and --at");
+            founding.security.missing_name(&place.host).inspect(|advice| tracing::warn!("{advice}"));
             (place.clone(), Origin::Joiner { place: place.describe(0, tls), seeds: args.join.clone() }, true)
         }
     };

@@ -25,6 +25,20 @@ pub struct Security {
     pub plaintext: bool,
 }
 
+impl Security {
+    /// What to tell an operator whose joining host the certificate does not name. No node can add a name, since the
+    /// authority's key is not kept. Credentials that cannot be read are reported when the node starts.
+    pub fn missing_name(&self, host: &str) -> Option<String> {
+        let is_named = self.plaintext || Credentials::read(&self.credentials).ok()?.certifies(host).ok()?;
+        (!is_named).then(|| {
+            format!(
+                "the certificate does not name {host}. Nodes, commands and client libraries accept it anyway. For curl, add \
+                 `--connect-to ::{host}:` and ask for https://localhost:PORT. For browsers, renew it with `--name {host}`"
+            )
+        })
+    }
+}
+
 /// What is the same for every node of a cluster, at every start.
 #[derive(clap::Args)]
 pub struct Founding {

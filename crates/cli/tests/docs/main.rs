@@ -6,6 +6,7 @@ mod cluster;
 mod runbook;
 
 use cluster::{Cluster, lanternfall};
+use std::collections::BTreeMap;
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Output};
@@ -52,6 +53,19 @@ fn the_luau_in_the_manual_is_from_the_examples() {
     for page in pages() {
         for block in blocks(&page, "luau") {
             assert!(examples.iter().any(|example| example.contains(&block)), "{page} has untested code:\n{block}");
+        }
+    }
+}
+
+/// A reader keeps one demo world from page to page.
+#[test]
+fn no_two_pages_make_the_same_object() {
+    let mut makers = BTreeMap::new();
+    for page in pages() {
+        let code = ["console", "sh", "python"].map(|language| blocks(&page, language).concat()).concat();
+        let rests = ["lanternfall spawn ", ".create(\""].into_iter().flat_map(|start| code.split(start).skip(1));
+        for id in rests.filter_map(|rest| rest.split([' ', '\n', '"']).next()) {
+            assert_eq!(makers.insert(id.to_owned(), page.clone()), None, "{page} makes {id} too");
         }
     }
 }

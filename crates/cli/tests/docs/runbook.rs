@@ -2,7 +2,7 @@
 //! address on loopback, and each start of a process gets an empty folder.
 
 use crate::cluster::wait_for;
-use crate::{blocks, printed, shell};
+use crate::{blocks, printed, repository, shell};
 use std::collections::BTreeMap;
 use std::fs;
 use std::process::{Child, Stdio};
@@ -37,7 +37,7 @@ impl Site {
                 self.starts += 1;
                 let dir = format!("--dir data-{}", self.starts);
                 let local = local.replace("--dir data", &dir).replace("--dir /var/lib/lanternfall", &dir);
-                let mut start = shell(self.folder.path(), &format!("exec {local}"));
+                let mut start = shell(self.folder.path(), &format!("exec {local} 2>errors-{}", self.starts));
                 self.running.insert(command.into(), start.stdout(Stdio::null()).spawn().unwrap());
             } else {
                 let output = shell(self.folder.path(), &local).output().unwrap();
@@ -56,6 +56,12 @@ impl Site {
     fn printed(&self, arguments: &str) -> String {
         let command = format!("lanternfall {arguments} --cluster cluster.json");
         printed(shell(self.folder.path(), &command).output().unwrap())
+    }
+
+    #[track_caller]
+    fn wait_until_status_has(&self, line: &str) {
+        assert!(fs::read_to_string(repository().join(RECOVERY)).unwrap().contains(line), "the manual lacks `{line}`");
+        wait_for(line, || self.printed("status").lines().any(|it| it == line).then_some(()));
     }
 
     /// Waits until `status` counts the nodes so, and finds all those ready that are up. The world must still be whole.
@@ -94,9 +100,11 @@ fn a_cluster_is_founded_mended_and_resized_as_the_manual_says() {
     site.run(&block(OPERATIONS, "lanternfall found"));
     site.run("lanternfall spawn ada --item coins=7 --cluster cluster.json");
     site.settle("10 of 10 nodes up");
+    site.wait_until_status_has("no shard waits, and every node is ready");
 
     site.kill("10.0.0.2");
     site.settle("8 of 10 nodes up");
+    site.wait_until_status_has("no shard waits for a node");
     site.run(&block(RECOVERY, "host 10.0.0.2"));
     site.settle("10 of 10 nodes up");
 
@@ -105,6 +113,11 @@ fn a_cluster_is_founded_mended_and_resized_as_the_manual_says() {
     site.settle("10 of 12 nodes up");
     site.run(&block(RECOVERY, "drain 3 8"));
     site.settle("10 of 10 nodes up");
+    let told = fs::read_to_string(site.folder.path().join(format!("errors-{}", site.starts))).unwrap();
+    assert!(told.contains(&site.on_loopback("the certificate does not name 10.0.0.3")), "{told}");
+    let mut check = shell(site.folder.path(), &site.on_loopback(&block(OPERATIONS, "/readyz")));
+    check.env("PATH", std::env::var_os("PATH").unwrap());
+    wait_for("/readyz", || check.status().unwrap().success().then_some(()));
 
     site.run(&block(OPERATIONS, "host 10.0.2.2"));
     site.run(&block(OPERATIONS, "--attach"));
