@@ -17,7 +17,7 @@ B is a shard's budget, which follows the node's memory. The simulator asserts af
 | Changes that drafts may have missed | 4,096 for each object with a handler | Not charged |
 | The outbox and its channels | 20,000 and B/12 for each channel. If one stands still, callees have their creator's share of B. | The sender's creator |
 | Letters that are kept for room, and word of them; replies whose outcomes wait | Those of the outbox. Large ones share the queues' B/4. | The sender's creator |
-| Deferred letters | B/16 | The sending session |
+| Deferred letters, at 256 bytes each | B/16. Past that, they hold up their creator's later letters from that shard. | The sending session |
 | Queued requests | A second of work or 200,000, and 8,192 for a guest. Large ones share B/4. | The object's creator, or the guest |
 | Parked requests | 10,000 for each object, and a share of B | The object's creator |
 | Keys | A second B | The holder, for each creator |

@@ -48,3 +48,36 @@ Two questions had no answer in one place: what a `timeout` means, and how to rep
 
 The operators' commands had placeholders, and no test ran them. Most are now `console` blocks against the demo world. A test also takes the `sh` blocks that found, mend and resize a cluster from the pages, and runs them on loopback.
 Internal bounds still stand beside their constants, mostly in `crates/model/src/limits.rs` and `crates/script/src/budget.rs`.
+
+## A trial by a newcomer
+
+A model that had seen neither the code nor the old manual was given the new manual, the examples, the clients and the program of 685fb724. It is one reader, and no person has made the trial.
+
+| Task | Result |
+|---|---|
+| Build a shop with a cooldown | Its own shop passed its four tests at the first try, and sold |
+| Connect a game server | It did so in Python. One printed command failed, and no page said how a player gets her first coin. |
+| Replace a dead machine | It did so at the old address and at a new one. The printed last check failed at the new one. |
+| Say what a `timeout` means | It could, but only from three pages, and it showed that the main page's advice could loop for ever |
+
+It did not try the other languages, the console, `drain --lost`, containers or backups. It listed 19 stumbles, and 15 passages that it could not follow. The mended pages have not been read by a second newcomer.
+
+| Kind of stumble | What changed |
+|---|---|
+| A final timeout | [Bug 10800](bugs/10800-a-final-timeout-is-resent-for-ever.md). The page on errors now says for each client how to tell one, and how long keys last. |
+| `status` never said that the world was serving, so the reader judged by an absence | Its second line says whether any shard waits, and whether every node is ready. The page on failures shows that output. |
+| A joined machine is not in the certificate | See below |
+| Each page was tested in a new world, but a reader keeps one, so two pages made the same avatar | Each page has its own names, and a test keeps it so |
+| Steps with no command, such as a logout or the first coins; files with no place, such as the logs | Each is printed |
+| Words before their meaning | The README introduces them in three sentences |
+| Rules with no picture, such as the check of sleeps | Each has an example, which was tried with `check` or a cluster |
+
+The certificate had three possible cures:
+
+| Option | Why not, or what it gave |
+|---|---|
+| Keep the authority's key, so that a joiner signs its own address | Every machine could then sign any name for a browser that trusts the authority. And no existing cluster has that key. |
+| Renew at each join | It takes three rolling restarts, for a name that nodes, commands and client libraries never check |
+| **Warn at the join, and check without the name** | `status` is now the last check, and `curl --connect-to` reaches any node under the name `localhost`. A browser still needs a renewal. |
+
+A search for sentences that nearly repeat another page's found few, most of them a term's definition or a warning that two kinds of reader need. So cutting repeats saved little, and the examples above cost about as much.

@@ -23,6 +23,20 @@ and which cost almost nothing on a small shard. Only this way was built.
 **Backups.** A backup's rows count as fresh reads, so the existing checkers judge them. What a backup keeps of handlers,
 sends and keys is opaque from outside, so a run restores one and puts the new world through the same checkers.
 
+## What seeds draw
+
+One storm in eleven has a blackout that leaves a shard with two old disks. Another of its members is then 45 s late, or gone for good and declared lost by a simulated operator.
+Seeds also draw joins, drains, floods, rollbacks, forbidden requests and tiny queues. Half of the seeds keep hardly any code in memory. Some add goods, standing offers, handovers, listeners and suspensions of creators.
+About one in twenty ends with 1,440 watches or listens of different objects, and checks how much each node asks while their source is late.
+
+About one seed in seven has *crowds* that gather in one place after another, on nodes whose cores, shards and waits are scaled down. So the director splits, lends and moves shards during the storm, and two splits in three get a fault of their own.
+One stormy seed in five also has a *bazaar*: many plain purchases, under skewed load, at up to 32 stalls with their own scripts and states of up to 48 KiB.
+A quarter of the storms have [things](../docs/things.md). Each chair is placed in two regions, worn and traded at once, and `things` requires one holder for it at the end and in each backup.
+
+The summary counts how often the seeds took each of the owner's fast paths. The test of seeds 1 to 200 requires 20 of each.
+
+In most seeds with backups, an archiver copies the history and also reads each cut as an increment. The chain must equal the whole backup of that cut.
+
 ## What a seed costs
 
 The aim was 0.1 s of CPU. When the profile was taken it was flat: copying memory was the largest item, at 6%.

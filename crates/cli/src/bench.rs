@@ -27,9 +27,9 @@ pub struct Args {
     /// Spread the load over this many sessions, from all parts together [default: the workload's own, or one a thread]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..))]
     clients: Option<u16>,
+    // Divides the pairs of a session and a shard, which the servers pay for, by the driver's threads. Off because a world
+    // has more clients than drivers. Turn it on to measure a large fleet with few of them. See journal/first-fleets.md.
     /// Let this part's threads share the machines out, so that its requests are batched as one client's would be
-    // It is off because a world has more clients than drivers. Turn it on to measure a large fleet with few of them.
-    // journal/first-fleets.md has what it gains.
     #[arg(long, conflicts_with = "clients")]
     one_client: bool,
     /// Deal the objects and scripts out to this many creators [default: the workload's own]

@@ -143,7 +143,7 @@ fn show_nodes(mut nodes: Vec<Node>, machines: &[MachineLoad], shards_wait: bool,
     say(match nodes.iter().filter(|node| node.up && !node.has_generation_counter).count() {
         0 => "every running node has a generation counter".into(),
         blind => format!(
-            "{blind} nodes have no generation counter: if they are virtual machines, never revert them to a memory snapshot"
+            "nodes with no generation counter: {blind}. If such a node is a virtual machine, never revert it to a memory snapshot"
         ),
     });
     show_machines(machines, rows);

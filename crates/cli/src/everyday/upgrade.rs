@@ -26,6 +26,8 @@ enum Step {
     Status,
     /// Put the world in the newest format, once every node and switch speaks it. No machine can go back afterwards
     Finish {
+        // Keeps one absent creator from blocking an upgrade, and saves the check of all scripts. Off because the listed
+        // handlers then fail. Turn it on once their creators have been told. See journal/barred-handlers.md.
         /// Finish even if handlers of some stored scripts will then fail
         #[arg(long)]
         force: bool,

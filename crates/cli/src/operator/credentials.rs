@@ -25,6 +25,8 @@ pub struct Args {
     /// Replace the authority and certificate of existing credentials, and keep the secret, tokens and names
     #[arg(long)]
     renew: bool,
+    // Keeps the world serving through a renewal. Off because it takes three rolling restarts, during which a leaked key
+    // still works. Turn it on unless a stop is acceptable. Not measured, and no journal entry.
     /// Renew with no outage, in steps 1, 2 and 3. Restart the machines one at a time after each
     #[arg(long, value_name = "N", requires = "renew", value_parser = value_parser!(u8).range(1..=3))]
     step: Option<u8>,

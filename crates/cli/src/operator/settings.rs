@@ -56,6 +56,8 @@ pub struct Founding {
 pub struct Tuning {
     #[command(flatten)]
     pub switch: SwitchTuning,
+    // A lower value shortens the log that a new owner replays, and so a failover. It is not lower by default because nodes
+    // then write and send more snapshots. Lower it if failovers matter more than that. See journal/one-live-copy.md.
     /// Snapshot a shard once its log has grown by this much, or by its last snapshot's size if more [default: 8192]
     #[arg(long, value_name = "KIB", value_parser = value_parser!(u32).range(1..))]
     pub snapshot_kib: Option<u32>,
