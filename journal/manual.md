@@ -80,4 +80,5 @@ The certificate had three possible cures:
 | Renew at each join | It takes three rolling restarts, for a name that nodes, commands and client libraries never check |
 | **Warn at the join, and check without the name** | `status` is now the last check, and `curl --connect-to` reaches any node under the name `localhost`. A browser still needs a renewal. |
 
-A search for sentences that nearly repeat another page's found few, most of them a term's definition or a warning that two kinds of reader need. So cutting repeats saved little, and the examples above cost about as much.
+A search for sentences that nearly repeat another page's found few, most of them a term's definition or a warning that two kinds of reader need. Those that helped no reader were cut, as were passages about old releases, which the changelog has.
+The simulator's odds went to [its page](simulator.md#what-seeds-draw), and the bits of old records to [the releases' page](releases.md#records-that-grew-with-no-format-number). The new examples and steps took more words than all that saved.

@@ -535,7 +535,38 @@ For game servers and other clients:
 | A backup | 2 | 3 | 4 adds `delivery` lines for retries and failures, each script's `versions`, and a mark of the token that took it | 5 adds a `counters` line with the highest clock and version, the state version of each script and handler's source, the credentials' `signer`, the version at which each object was made, what each watch was last told, each handler's rank by age and whether a caller waited for it, and `#avatar` after the handler's name in a watch, letter or refused send whose target a client named as an avatar |
 
 In 0.2.0, a snapshot's format 5 added the timers' clock, the agreed Unix time, backups' cuts, handlers' committed trades, stays, sensors, the time of the restore and lately deleted avatars.
-The notes' format 6 dropped the trace, and added frozen tables, standing offers and the options of sleeps and locks. A backup's format 6 added stays and sensors.
+The notes' format 6 dropped the trace, and added frozen tables, standing offers and the options of sleeps and locks. A backup's format 6 added stays and sensors, and gave a unique item its properties in place of its count.
+In 0.3.0, a backup's format 7 added handlers' standings, whole lives and tokens' wards.
+
+## Records that grew with no format number
+
+The records below have grown since 76422ca in ways that older bytes still satisfy, so they need no format number:
+
+| Record | Holds |
+|---|---|
+| A suspended handler's progress | Its waits and locks, and then one of the tags below. Since format 9, a later record may name only the waits that began or ended. |
+| An object's life | The low 32 bits of the version at which it was made. A restored object has that whole version, plus 2^32. |
+| A handler in a backup | Its first byte is 1. If its object is gone, that is 2, and its creator and life follow. |
+| A trade that a handler waits for | Its one leg, or an empty id and a list of legs |
+| A handler's event | It ended with an optional view. Tag 2 in that place is followed by its client's role and name. |
+| An error | Its code, with bit 6 for `had_effect` and bit 5 for a callee's draw, and then its message. With bit 7, its cause follows. Without, the cause is read from the words that releases up to 7cc21189 used. |
+| A letter's depth | Bit 7 if its callers' claims follow, and bit 6 if it is exempt from the memory budget, as the handlers of 62b93f0 and earlier are |
+| An offer | Its two sides. If it has more, it begins with the one-byte value 255. |
+| A token's holder | Its regions follow its name and a space |
+| A script's object | `_current` and `_previous`, and then `_older1` to `_older6` and their order of deploy in `_numbers`. `_dropped` has the last hash of each `state_version` that is no longer kept, and may be absent. Since format 9, each version is written sealed. |
+| The register of tokens | Up to format 8, a field of `$map:tokens` for each token. The first request after that turns those into pages of up to 48 rows, in five stores of that object. |
+| The directory's object | The map and the revoked tokens in its first field, and one more field for each later change. The first is written afresh once those outweigh it. Each suspension or resumption is one more revoked number, and `$map:bans` has the names. |
+
+Only tags 5 and 6 of a handler's progress are still written. A *claim* is what the handler keeps of its object's [gate](../docs/architecture.md#the-gate).
+
+| Tag | Meaning, and what follows |
+|---|---|
+| 0, 1 | The handler has had no effect yet, or has had one. |
+| 2 | A flag for an effect, the handler's claim, and the claims of the handlers that wait for it. Only releases up to 7cc21189 wrote tags 2 and 3, and their claimants hold the gate together. |
+| 3 | The same, for a run whose timer has been set again or cancelled. |
+| 4 | Flags for an effect and for such a timer, and one for an object that is deleted when the handler releases it. Then come the claim, with its role and hashed footprint, and the calls that caused the handler. |
+| 5 | It adds the handler's *standing*: its stay, its deadline, its delivery's tries, whether its key is freed on failure, and each wait's receipt and options. |
+| 6 | It adds a list of rarer details. |
 
 ## Worlds with no id
 
