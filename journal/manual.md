@@ -70,7 +70,7 @@ It did not try the other languages, the console, `drain --lost`, containers or b
 | Each page was tested in a new world, but a reader keeps one, so two pages made the same avatar | Each page has its own names, and a test keeps it so |
 | Steps with no command, such as a logout or the first coins; files with no place, such as the logs | Each is printed |
 | Words before their meaning | The README introduces them in three sentences |
-| Rules with no picture, such as the check of sleeps | Each has an example, which was tried with `check` or a cluster |
+| Rules with no picture, such as the check of sleeps | Most have an example now. Those of the check of sleeps and of closing keys were run, and the others follow the code or its journal. |
 
 The certificate had three possible cures:
 
