@@ -446,6 +446,17 @@ mod tests {
     }
 
     #[test]
+    fn a_short_head_has_the_layout_of_release_0_3_0() {
+        let (mut writer, mut bytes) = (Writer::new(Era::MIN), Vec::new());
+        writer.put(&mut bytes, head(Class::Streams, 0), &[target(4, 0, 0)], b"");
+        writer.put(&mut bytes, head(Class::Streams, 1_000), &[target(5, 10, 10)], b"");
+        bytes.clear();
+        writer.put(&mut bytes, head(Class::Streams, 998), &[target(5, 13, 9)], b"ab");
+        // Route 1, class 1 and both low bits; the size; flags; kept; the changes of seq, ack and stamp; the payload.
+        assert_eq!(bytes, [0x17, 0, 2, 0, 0xe1, 9, 3, 0xff, 0xfe, 0xff, 0xff, 0xff, b'a', b'b']);
+    }
+
+    #[test]
     fn a_bundle_that_is_cut_short_or_names_an_unknown_route_is_refused() {
         let (mut writer, mut bytes) = (Writer::new(Era::MIN), [Vec::new(), Vec::new()]);
         bytes.iter_mut().for_each(|bytes| writer.put(bytes, head(Class::Log, 9), &[target(5, 1, 1)], b"payload"));
