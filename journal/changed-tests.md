@@ -833,3 +833,8 @@ Two tests require that every method of a client is tried: through nginx, and wit
 
 A test of the director's model required loans to leave under 0.6 of the refusals that no director would. It now allows 0.67 for spells of 4 s, and 0.6 for its other three cases.
 In the model, a machine's sickness now ends when it is empty, which helps the fleet with no director. And [keeping a sick machine's shards away](slow-hosts.md#the-throttle-hid-the-sickness) costs a little when spells are short. A second reader agreed, since the test guards no promise.
+
+## The relief of a hot node
+
+Seeds with heat require the director to give one of the hot node's shards to another node within 4 s. The check looked only at each shard's first slot, so it missed a loan of the upper half of a shard that had just split.
+Seed 47003336 made such a loan after 3.2 s. The check now looks at both halves, within the same time.

@@ -102,9 +102,9 @@ pub fn heat(cluster: &mut Cluster, object: &str, are_members_busy: bool) -> bool
         }
         let is_given = |cluster: &Cluster| {
             let new = cluster.map();
-            shards
-                .iter()
-                .any(|it| new.plan.homes[it.id as usize] != hot || new.shard_at(it.first_slot).members[0] != hot)
+            // A shard may have been split first, and either half may be the one that goes.
+            let mut hot_parts = new.shards.iter().filter(|it| map.shard_at(it.first_slot).members[0] == hot);
+            hot_parts.any(|it| new.plan.homes[it.id as usize] != hot || it.members[0] != hot)
         };
         cluster.poll_until(HEAT_INTERVAL, is_given)
     });
