@@ -65,3 +65,27 @@ Six shards deal evenly to three heirs, and were expected to help. They did not.
 **The city's failover is far from the goal of 1.5 times that of `world`.** Its reigns begin only a little later, so the time goes into the backlog. Why was not found.
 
 A calm city has had takeovers. In the two runs whose logs were kept, they were loans: one of four busy nodes made work wait 58 or 135 ms, and was taken for a slow machine. The counter of takeovers includes those.
+
+## What makes a failover slow
+
+Commit `8781c8b4` ran `world` on a million objects in a quick build, with logs in memory. Four nodes had five cores, and the driver three others. The peak within the limits was 170,000 a second, and 200,000 had no error but a p99 of 324 ms.
+Node 2 was killed and paused in turn. No request failed, and no answer was wrong.
+
+| Load, and the time between faults | Longest wait for each fault, ms | The last reign began after, ms |
+|---|---|---|
+| 113,000, 9 s | **366**, 332, 334, 331, **375** | 275, 258, 254, 270, 255 |
+| 120,000, 7 s | **366**, **381**, **427**, **366**, 339 | 278, 311, 325, 301, 263 |
+| The same again | 328, 316, 339, 329, **395** | 262, 251, 254, 251, 269 |
+| A rolling restart at 119,000 | 135 at most | |
+
+**So eight of fifteen faults met 350 ms, and the goal is missed.** The longest wait is nearly always the last reign's start and 65 to 100 ms more, alike for every kind of request. The slow ones began late, in two ways:
+
+| The reign began after | Likely cause |
+|---|---|
+| 300 to 337 ms, for one shard | The election itself came after 318 ms of silence, in the one case that was timed. With faults 7 s apart, a shard has only just returned, and has the longest lease still. No run with 9 s had this. |
+| 265 to 297 ms, for both shards of one heir | That heir loads two shards while three nodes serve on five cores. Its election was 10 to 20 ms late too. |
+
+The earlier run's 475 ms left no logs, and nothing so slow came again.
+
+Scripts' writes and calls have new deadlines, so a new owner sorts them behind its whole backlog. The commit "Try scripts' writes and calls first in a new owner's backlog" put them first, and was reverted.
+In turn with the two runs at 120,000, it gave 323 to 409 ms and 328 to 392 ms. Plain writes waited within 25 ms as long as calls in both builds, so the calls' place is not the cause.

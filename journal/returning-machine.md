@@ -106,4 +106,7 @@ On [the whole world's fleet](first-fleets.md#4-what-does-the-whole-world-do), 37
 | Nine machines of three real nodes on one host, at 45,000 a second. One has a single core, and crashes for 10 s. | No error. Its shards' longest wait at the return was 310 ms, and bystanders' p99 stayed within 1.2 times the usual. |
 | Sixteen such machines of two nodes, short of cores | No error |
 
-The likeliest cause is a machine that is slow while its caches are cold. Its frames then come late, and its shards throttle about half of their load, as [on slowed hosts](slow-hosts.md#the-throttle-hid-the-sickness). The change there covers new owners too. That is a guess.
+Ten of 484 one-core machines later crashed for 10 s, on `d5e84c5f` at 10,000 events a second each. Eight of them logged no refusal or throttle after their return, and the other two logged two such lines each.
+That run's errors came mostly from one starved driver, which failed to send tens of thousands of requests a second. Two heirs also refused about 25,000 each, after inheriting three shards from one machine.
+
+So there are two guesses. One driver may have stalled at the time of the return. Or the machines were slow while their caches were cold, and their shards throttled half of their load, as [on slowed hosts](slow-hosts.md#the-throttle-hid-the-sickness). The change there covers new owners too.

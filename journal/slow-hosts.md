@@ -81,3 +81,13 @@ Six machines of two nodes ran `world` on eight cores of one host, with logs in m
 In the second case the machine became sick 1 to 1.7 s after the fault. By then its backlog was near its deadlines.
 
 A node could call itself sick as soon as it does much less work than it lately did with ease. That was not built. It would gain about half a second here, and it cannot know whether its heirs have room.
+
+## What is left
+
+On 484 one-core machines, `d5e84c5f` handed over 2,300 shards in three calm minutes, with 0.012% errors. The loans that were logged were for delays of 10 to 30 ms, against a usual 4.6. Such a loan hardly pays, and its borrower may later inherit too much.
+A higher floor for mild delays is the obvious cure, and it has not been tried.
+
+## Planted mistakes
+
+With the old rules of `slow.rs` and `heat.rs` put back, the four first tests of `hosts.rs` failed. With a sick node's shards not turned into loans, the case of `a_machine_that_its_shards_make_sick_does_not_get_them_all_back` had 158 handovers, where the test allows 5.
+The throttle's test runs its case both with punctual peers and without, and requires a limit in the second.
