@@ -35,7 +35,13 @@ impl<'a> Walk<'a> {
     fn call_one(&mut self, function: Held<'a>, arguments: &[Held<'a>]) -> Called<'a> {
         let helper = match function {
             Held::Closure(number) => self.functions[number].clone(),
-            Held::Known(value) if let Some(closure) = value.closure() => Function::of(closure),
+            Held::Known(value) if let Some(closure) = value.closure() => {
+                if self.only_computes(value, arguments) {
+                    self.has_passed_helper = true;
+                    return Ok(Some([Held::Data; RESULTS]));
+                }
+                Function::of(closure)
+            }
             Held::Known(value) => return self.call_builtin(self.builtins.get(value).ok_or(Unshown::Code)?, arguments),
             _ => return Err(Unshown::Code),
         };
@@ -286,7 +292,10 @@ impl<'a> Walk<'a> {
     fn send(&mut self, id: Held<'a>, options: Held<'a>) -> Walked<()> {
         match self.targets(id) {
             Ok(ids) => ids.into_iter().for_each(|id| self.note(Reach::Other(id), Access::Changes)),
-            Err(_) => self.note(Reach::Others, Access::Changes),
+            Err(_) => {
+                self.has_lacked_name = true;
+                self.note(Reach::Others, Access::Changes)
+            }
         }
         self.note(Reach::Sends, Access::Changes);
         // A reply is a timer.

@@ -5,15 +5,18 @@
 //! holds its whole object, so a gap costs only waiting. The host checks each later turn against the reach.
 //!
 //! `values` says what the walk knows of a value, `tables` of what tables hold, and `calls` of the library.
+//! `helpers` spares it the script's functions that only compute.
 //! `advice` takes the same walk from a handler's first line, for `lanternfall check`.
 
 mod advice;
 mod calls;
+mod helpers;
 mod tables;
 mod values;
 mod walk;
 
 pub use advice::{Callees, callees, serial_waits};
+pub use helpers::Helpers;
 
 use crate::heap::Heap;
 use crate::plain::{Access, Reach};
@@ -65,8 +68,15 @@ pub enum Unshown {
 type Walked<T> = Result<T, Unshown>;
 
 /// `state` is the object's, with the changes of the turn that has just ended. Also returns the cost.
-pub fn reachable(heap: &Heap, run: &Run, state: &Packed) -> (Result<Reachable, Unshown>, u64) {
+pub fn reachable(heap: &Heap, run: &Run, state: &Packed, helpers: &Helpers) -> (Result<Reachable, Unshown>, u64) {
     let mut walk = walk::Walk::new(heap, run, state);
-    let found = walk.open_branches().and_then(|()| walk.found());
-    (found, STEP_COST * walk.steps as u64)
+    walk.helpers = Some(helpers);
+    let (mut found, mut steps) = (walk.open_branches().and_then(|()| walk.found()), walk.steps);
+    // A helper that was not followed may return the very name that was missing.
+    if walk.has_passed_helper && (found.is_err() || walk.has_lacked_name) {
+        walk = walk::Walk::new(heap, run, state);
+        found = walk.open_branches().and_then(|()| walk.found());
+        steps += walk.steps;
+    }
+    (found, STEP_COST * steps as u64)
 }

@@ -177,7 +177,10 @@ impl<'a> Walk<'a> {
     /// The keys or fields that a value may name. None if any of them is not known.
     pub fn keys(&mut self, held: Held<'a>) -> Option<SmallVec<[Name; 1]>> {
         let members = self.members(held).into_iter().filter(|member| *member != Held::Nil);
-        members.map(|member| if self.is_given(member) { Some(SOME_NAME) } else { member.name() }).collect()
+        let keys: Option<_> =
+            members.map(|member| if self.is_given(member) { Some(SOME_NAME) } else { member.name() }).collect();
+        self.has_lacked_name |= keys.is_none();
+        keys
     }
 
     /// In advice: whether a run would know the value at its first wait.

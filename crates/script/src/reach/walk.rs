@@ -7,7 +7,7 @@
 use super::advice::Trail;
 use super::tables::{Entries, Passed};
 use super::values::{Held, NAME_BYTES_MAX, Route};
-use super::{OBJECTS_MAX, Reachable, Unshown, Walked};
+use super::{Helpers, OBJECTS_MAX, Reachable, Unshown, Walked};
 use crate::bytecode::op::{self, Instruction};
 use crate::heap::Heap;
 use crate::luau::{Closure, Kind, OpenCall, Prototype, Stack, Table, Val};
@@ -100,7 +100,7 @@ enum Onward {
 }
 
 pub struct Walk<'a> {
-    heap: &'a Heap,
+    pub heap: &'a Heap,
     pub stack: Stack<'a>,
     pub builtins: &'a Builtins,
     pub run: &'a Run,
@@ -133,6 +133,11 @@ pub struct Walk<'a> {
     /// How often it has come to a call that may wait.
     pub waits: usize,
     pub steps: usize,
+    /// With these, it does not follow a helper that only computes. It notes whether it has passed one so, and whether it has met
+    /// a key or an id that it did not know.
+    pub helpers: Option<&'a Helpers>,
+    pub has_passed_helper: bool,
+    pub has_lacked_name: bool,
     /// The last instruction that it came to.
     pub place: Option<(Prototype<'a>, usize)>,
     /// Only for advice: that of the present path.
@@ -166,6 +171,9 @@ impl<'a> Walk<'a> {
             is_in_branch: false,
             waits: 0,
             steps: 0,
+            helpers: None,
+            has_passed_helper: false,
+            has_lacked_name: false,
             place: None,
             trail: None,
             advice: Default::default(),
@@ -175,6 +183,12 @@ impl<'a> Walk<'a> {
     pub fn spend(&mut self, steps: usize) -> Walked<()> {
         self.steps += steps;
         if self.steps <= STEPS_MAX { Ok(()) } else { Err(Unshown::TooLarge) }
+    }
+
+    /// Whether the code so far has only looked at values, and edited tables of its own making.
+    pub fn has_used_nothing(&self) -> bool {
+        (self.uses.is_empty() && self.waits == 0 && self.found == Reachable::default())
+            && (self.edited.is_empty() && !self.has_edited_blindly && !self.may_edit_any_part)
     }
 
     pub fn touch(&mut self, part: Reach) {

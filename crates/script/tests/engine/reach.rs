@@ -12,6 +12,10 @@ const TOP: &str = "
     local function pay(id) return world.write(id, { add = { n = 1 } }) end
     local function same(it) return it end
     local function poke(it) it.n = 'r:z' end
+    local function price(level) local sum = 0; for at = 1, level do sum += #BANKS * at end; return `{sum} coins` end
+    local function bank(number) return BANKS[number % 2 + 1] end
+    local function note(text) emit('note', text) end
+    local function adder(to) return function(by) to.n += by end end
     local sly = setmetatable({}, { __index = function() return 'r:sly' end })";
 
 fn source(body: &str) -> String {
@@ -114,6 +118,24 @@ fn a_loop_reaches_only_the_entries_that_it_has_not_passed() {
 }
 
 #[test]
+fn a_helper_that_only_computes_is_followed_once_and_hides_nothing() {
+    assert_reach(&[
+        ("self.state.m = price(r)", "changes m"),
+        ("return price(self.state.n)", "reads n"),
+        ("pay(bank(r))", "r:x, r:y"),
+        ("claims:set(bank(r), 1)", "changes claims[r:x], changes claims[r:y]"),
+        ("world.send(bank(r), 'hear')", "changes sends, r:x, r:y"),
+        ("note(price(r))", "changes emits"),
+        ("local map = self.state.map; poke(assert(map))", "changes map"),
+        ("adder(self.state)(1)", "counts n"),
+    ]);
+    let mut rig = rig("local r = CALL; return price(r)");
+    let handler = rig.start().waits();
+    let [first, second] = [(); 2].map(|()| rig.engine.reachable(&handler, &rig.host.state).1);
+    assert!(2 * second < first, "{first} and then {second}");
+}
+
+#[test]
 fn every_branch_of_world_all_is_followed() {
     let jobs = "local jobs = {}; for at, id in BANKS do jobs[at] = function() return world.call(id, 'ask') end end";
     assert_reach(&[
@@ -148,7 +170,7 @@ fn expand(rng: &mut Rng, template: &str, depth: usize) -> String {
     const VALUES: &str = "L|L|L|1|'r:c'|event.avatar|event.args|event.args.ids|BANKS|self.state.n|self.state.bank|\
         self.state.list|self.state.map|claims:get('r:ann')|{V}|{ n = V }|(V)[1]|(V).n|(V)[V]|(V + V)|(V or V)|\
         (if V == V then V else V)|same(V)|assert(V)|table.clone(V)|select(2, pcall(same, V))|world.call(V, 'echo', V)|\
-        table.remove(V)|(function() return V end)()";
+        price(V)|bank(V)|table.remove(V)|(function() return V end)()";
     const STATEMENTS: &str = "L = V|L = V|self.state.n += 1|self.state.n = L + 1|self.state.bank = V|L.n = V|L[1] = V|\
         pcall(pay, V)|pcall(pay, V)|pay('r:x')|pcall(pay, L.n)|pcall(pay, L[1])|table.insert(V, V)|claims:set(V, 1)|poke(V)|\
         claims:count()|claims:set('r:ann', 2)|emit('e', V)|world.send(V, 'h')|pcall(world.read, V)|pcall(function() S end)|pcall(function() S; S end)|\
