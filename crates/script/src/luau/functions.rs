@@ -12,6 +12,8 @@ pub struct Function {
     pub module: Option<String>,
     /// Where it stands in that file's bytecode.
     pub number: usize,
+    /// Whether any code assigns to one of its upvalues.
+    pub shares_variable: bool,
 }
 
 impl<'a> Stack<'a> {
@@ -38,7 +40,10 @@ impl<'a> Stack<'a> {
     pub fn function(self) -> Option<Function> {
         let info = self.info(-1, c"ps")?;
         let number = info.bytecodeid.try_into().ok()?;
-        Some(Function { module: module_of(&info).map(|name| String::from_utf8_lossy(name).into_owned()), number })
+        let closure = self.at(-1).closure()?;
+        let shares_variable = (0..).map_while(|number| closure.upvalue(number)).any(|upvalue| upvalue.is_variable);
+        let module = module_of(&info).map(|name| String::from_utf8_lossy(name).into_owned());
+        Some(Function { module, number, shares_variable })
     }
 
     /// The line that the innermost function of the script itself has reached. Its modules' lines are not its own.

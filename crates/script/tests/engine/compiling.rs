@@ -61,6 +61,11 @@ fn changing_a_module_variable_is_refused_at_deploy() {
         let part = format!("s:{line}: this changes the module variable `v`, and module variables are constants");
         assert_error(compile("s", &with_variable(declaration, body)), Code::Invalid, &part);
     }
+    // Top-level code may take another path on a node, so each load looks again.
+    for body in ["v += 1", "pcall(function() v = 2 end)"] {
+        let loaded = compile_for(Purpose::Restore, "s", &with_variable("local v = 0", body));
+        assert_error(loaded, Code::Invalid, "has left a function that changes a module variable");
+    }
     for iterator in ["string.gmatch('a b', '%a')", "{ [string.gmatch('a', '.')] = 1 }"] {
         assert_error(
             compile("s", &with_variable(&format!("local v = {iterator}"), "return v")),
