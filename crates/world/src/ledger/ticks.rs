@@ -31,10 +31,14 @@ impl Ledger {
         self.plans.get_mut(id)?.timers.get_mut(name)
     }
 
-    /// For an owner, whose entry has a mark of this time.
+    /// For an owner, whose timer has one tick that a mark of this time stands for. Says whether that tick is a milestone. No reader
+    /// of marks passes one, so the mark's entry must then record the timer too.
     #[inline]
-    pub(crate) fn take_marked_tick(&mut self, id: &Name, name: &Name, through_ms: u64) {
-        self.timer_mut(id, name).expect("the owner has just found it").tick_through(through_ms);
+    pub(crate) fn take_marked_tick(&mut self, id: &Name, name: &Name, through_ms: u64) -> bool {
+        let timer = self.timer_mut(id, name).expect("the owner has just found it");
+        let milestone = timer.serial.filter(|serial| serial.is_milestone());
+        timer.tick_through(through_ms);
+        milestone.map(|serial| timer.serial = Some(serial.next())).is_some()
     }
 
     /// The timer has had its ticks before `due_ms`, and no mark stands for that one.
@@ -55,7 +59,7 @@ impl Ledger {
         let timers = self.plans.iter_part(part).flat_map(|(id, plans)| plans.timers.iter().map(move |it| (id, it)));
         let covered = timers.filter(|(_, timer)| timer.is_covered_by(through_ms));
         for (id, name) in Vec::from_iter(covered.map(|(id, timer)| (id.clone(), timer.name.clone()))) {
-            self.take_marked_tick(&id, &name, through_ms);
+            self.timer_mut(&id, &name).expect("it was just listed").tick_through(through_ms);
         }
         self.unsettled_mark_ms.take_if(|_| part + 1 == PARTS);
         self.plans.len() / PARTS

@@ -2,6 +2,9 @@
 //!
 //! A mark makes no entry by itself. It joins the next that is logged, which has any effect of its ticks, and the clock is logged
 //! each second. So a new owner can repeat only ticks of the last second that did nothing, and those merely seem to be late.
+//!
+//! A timer that passes a milestone must be logged in full. Its record waits for the next entry too, since one tick in 256 would
+//! otherwise make a commit of nearly every batch.
 
 use super::Books;
 use crate::ledger::{Effect, EntryHeader, Forms};
@@ -21,6 +24,8 @@ pub struct Marks {
     /// How many of those have had their tick under a mark.
     taken: usize,
     pruned_len: usize,
+    /// The objects whose timers have passed a milestone since they were last recorded.
+    past_milestones: Vec<Name>,
 }
 
 impl Books {
@@ -48,7 +53,9 @@ impl Books {
     #[inline]
     pub fn take_marked_tick(&mut self, id: &Name, name: &Name, through_ms: u64) {
         self.marks.owed_ms = Some(through_ms).filter(|_| self.marks.open_ms != Some(through_ms));
-        self.ledger.take_marked_tick(id, name, through_ms);
+        if self.ledger.take_marked_tick(id, name, through_ms) {
+            self.marks.past_milestones.push(id.clone());
+        }
         self.marks.taken += 1;
         if self.marks.taken == self.marks.rung.len() {
             debug_assert!(self.marks.rung.iter().all(|timer| self.waiting_tick(timer).is_none()));
@@ -64,11 +71,26 @@ impl Books {
     /// For an effect of a tick that makes no record, and for whoever needs the ledger to be what the log makes.
     #[inline]
     pub fn record_mark(&mut self, header: EntryHeader) {
+        if !self.marks.past_milestones.is_empty() {
+            self.record_past_milestones(header);
+        }
         if let Some(through_ms) = self.marks.owed_ms.take() {
             self.record(Effect::Ticks { through_ms }, header, Forms::Long);
             // An owner has moved each timer on already.
             self.ledger.unsettled_mark_ms = None;
             self.marks.open_ms = Some(through_ms);
+        }
+    }
+
+    /// A record puts its timer behind its ties, so any timers that the object has set since are recorded again after it.
+    #[inline(never)]
+    fn record_past_milestones(&mut self, header: EntryHeader) {
+        for id in std::mem::take(&mut self.marks.past_milestones) {
+            let mut timers = Vec::from_iter(self.plans.get(&id).iter().flat_map(|plans| plans.timers.iter().cloned()));
+            timers.sort_unstable_by_key(|timer| timer.rank);
+            for timer in timers {
+                self.record(Effect::Timer { id: id.clone(), timer }, header, Forms::Long);
+            }
         }
     }
 
@@ -94,14 +116,22 @@ mod tests {
     use super::*;
     use crate::ledger::{Kind, Ledger, Timer};
     use lanternfall_model::limits::Capacities;
+    use lanternfall_model::serial::{Serial, Source};
     use lanternfall_model::{Items, Packed, Slot};
+    use std::cell::RefCell;
 
     #[test]
     fn marks_stand_for_the_ticks_that_were_taken_and_for_no_others() {
         const TICK: Name = Name::new_static("_tick");
         const EVERY_MS: u64 = 50;
         let (mut random, ids) = (fastrand::Rng::with_seed(1), ["a", "b", "c", "d", "e"].map(Name::from));
-        let timer = |due_ms| Timer::new(TICK, due_ms, Some(EVERY_MS), Packed::NIL);
+        // Each is at most one tick from a milestone.
+        let serials = (0..).map(|number| Serial::of("a", Source::Delivery(number)));
+        let serials = RefCell::new(serials.filter(|serial| serial.is_milestone() || serial.next().is_milestone()));
+        let timer = |due_ms| Timer {
+            serial: serials.borrow_mut().next(),
+            ..Timer::new(TICK, due_ms, Some(EVERY_MS), Packed::NIL)
+        };
         let (mut saved, kind) = (Ledger::new(0, 0, Slot::MAX), Kind { creator: "c".into(), script: None, code: None });
         saved.apply(Effect::Kind { position: 0, kind: Box::new(kind) });
         for id in &ids {
@@ -123,7 +153,9 @@ mod tests {
             if !queued.is_empty() && random.u8(..5) == 0 {
                 let id = queued.swap_remove(random.usize(..queued.len()));
                 if books.timer(id, &TICK).unwrap().is_covered_by(now_ms) && now_ms < due_ms(&books, id) + EVERY_MS {
+                    let next = books.timer(id, &TICK).unwrap().serial.map(Serial::next);
                     books.take_marked_tick(id, &TICK, now_ms);
+                    assert_eq!(books.timer(id, &TICK).unwrap().serial, next);
                 } else {
                     let timer = timer(now_ms + random.u64(1..EVERY_MS));
                     books.record(Effect::Timer { id: id.clone(), timer }, header, Forms::Long);
