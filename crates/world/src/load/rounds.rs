@@ -5,7 +5,8 @@
 //!
 //! Many greedy creators can, so they have a round of their own. A queue is *light* if its last work took less than one
 //! turn, and otherwise *heavy*. The two rounds alternate, and the heavy one stops when it has had as much time as the
-//! light one took. A full heavy round refuses only heavy creators, and a full light one refuses all.
+//! light one took. It goes round again until it has had half as much, since a script that is in every region has a large
+//! share of the honest work, and would otherwise get one turn to thousands. A full heavy round refuses only heavy creators, and a full light one refuses all.
 
 use crate::load::pressure::Pressure;
 use lanternfall_model::Micros;
@@ -31,6 +32,8 @@ pub struct Rounds {
     turns_left: usize,
     /// How much more the heavy round may spend this time.
     allowance: i64,
+    /// What the last light round spent.
+    light_spent: i64,
 }
 
 impl Rounds {
@@ -57,12 +60,16 @@ impl Rounds {
     }
 
     pub fn pop(&mut self) -> Option<usize> {
+        if self.turns_left == 0 && !self.is_light_now && 2 * self.allowance > self.light_spent {
+            self.turns_left = self.len(false);
+        }
         while !self.is_empty() && (self.turns_left == 0 || self.allowance < 0) {
             self.is_light_now = !self.is_light_now;
             self.turns_left = self.len(self.is_light_now);
             if self.is_light_now {
                 self.allowance = 0;
             }
+            self.light_spent = self.allowance;
         }
         let round = &mut self.rounds[usize::from(self.is_light_now)];
         let (_, position) = round.listed.pop_front()?;
@@ -94,19 +101,30 @@ impl Rounds {
 mod tests {
     use super::*;
 
-    #[test]
-    fn many_heavy_queues_get_about_as_much_time_as_the_light_ones() {
+    /// What so many heavy queues and so many light ones spend, if all always have work.
+    fn shares(heavy: usize, light: usize) -> [u64; 2] {
         let (mut rounds, mut spent) = (Rounds::default(), [0, 0]);
-        let is_light = |position: usize| position < 20;
-        (0..70).for_each(|position| rounds.push(position, is_light(position)));
-        for _ in 0..1_000 {
+        let is_light = |position: usize| position < light;
+        (0..heavy + light).for_each(|position| rounds.push(position, is_light(position)));
+        for _ in 0..10_000 {
             let position = rounds.pop().unwrap();
             let cost = if is_light(position) { 100 } else { 500 };
             spent[usize::from(is_light(position))] += cost;
             rounds.charge(cost);
             rounds.push(position, is_light(position));
         }
-        let [heavy, light] = spent;
+        spent
+    }
+
+    #[test]
+    fn many_heavy_queues_get_about_as_much_time_as_the_light_ones() {
+        let [heavy, light] = shares(50, 20);
         assert!(heavy > light / 2 && heavy < light * 3 / 2, "{heavy} against {light}");
+    }
+
+    #[test]
+    fn one_heavy_queue_gets_half_as_much_as_a_crowd_of_light_ones() {
+        let [heavy, light] = shares(1, 1_000);
+        assert!(heavy > light * 2 / 5 && heavy < light * 3 / 5, "{heavy} against {light}");
     }
 }
