@@ -14,20 +14,33 @@ const CLOCK_INTERVAL_MS: u64 = 1_000;
 pub const IDLE_CLOCK_INTERVAL_MS: u64 = 60_000;
 pub const HOUSEKEEPING_INTERVAL: Micros = 2 * SECOND;
 
+#[derive(Clone, Copy, PartialEq)]
+enum Urgency {
+    Punctual,
+    /// After a takeover it goes through all of the shard's scripts, watches or listens, a part at a time. So while the shard is
+    /// catching up, it waits for the requests that have waited for the shard.
+    Patient,
+    /// It matters only to other work, and so waits for a step that the node takes anyway.
+    Lazy,
+}
+
 struct Chore {
     /// On the node's clock.
     due: fn(&Owner) -> Option<Micros>,
     run: fn(&mut Owner, &mut Context),
-    wakes_node: bool,
+    urgency: Urgency,
 }
 
 const fn punctual(due: fn(&Owner) -> Option<Micros>, run: fn(&mut Owner, &mut Context)) -> Chore {
-    Chore { due, run, wakes_node: true }
+    Chore { due, run, urgency: Urgency::Punctual }
 }
 
-/// A chore that matters only to other work, and so waits for a step that the node takes anyway.
+const fn patient(due: fn(&Owner) -> Option<Micros>, run: fn(&mut Owner, &mut Context)) -> Chore {
+    Chore { due, run, urgency: Urgency::Patient }
+}
+
 const fn lazy(due: fn(&Owner) -> Option<Micros>, run: fn(&mut Owner, &mut Context)) -> Chore {
-    Chore { due, run, wakes_node: false }
+    Chore { due, run, urgency: Urgency::Lazy }
 }
 
 fn at_once(is_due: bool) -> Option<Micros> {
@@ -59,18 +72,19 @@ chores![
     punctual(|it| at_once(!it.code.scripts.reshaped.is_empty()), |it, cx| it.note_deployed_successors(cx)),
     punctual(|it| at_once(it.has_starts_to_hurry()), |it, cx| it.continue_hurrying(cx)),
     punctual(|it| at_once(it.front.listing.has_work()), |it, cx| it.continue_listings(cx)),
-    punctual(|it| at_once(it.triggers.watches.has_inherited()), |it, cx| it.follow_inherited_targets(cx)),
+    patient(|it| at_once(it.triggers.watches.has_inherited()), |it, cx| it.follow_inherited_targets(cx)),
     punctual(|it| it.next_sharing_of_watches(), |it, cx| it.share_out_watches(cx)),
     punctual(|it| it.on_shard_clock(it.triggers.watches.next_ms()), |it, _| it.release_paced_watchers()),
     punctual(|it| it.triggers.watches.deadline(), |it, cx| it.check_watches(cx)),
     punctual(|it| it.triggers.unheard.deadline(), |it, cx| it.ask_for_unheard_replies(cx)),
-    punctual(|it| it.triggers.listens.deadline(), |it, cx| it.ask_for_topics(cx)),
+    patient(|it| it.triggers.listens.deadline(), |it, cx| it.ask_for_topics(cx)),
+    punctual(|it| at_once(it.triggers.listens.has_untold_gaps()), |it, cx| it.tell_gaps(cx)),
     punctual(|it| it.callers.whereabouts.deadline(), |it, cx| it.ask_for_avatars(cx)),
     punctual(|it| it.code.lookups.deadline(), |it, cx| it.check_scripts(cx)),
     punctual(|it| at_once(it.code.keeping.has_work()), |it, cx| it.send_keeps(cx)),
-    punctual(|it| Some(it.next_following()), |it, cx| it.follow_homes(cx)),
+    patient(|it| Some(it.next_following()), |it, cx| it.follow_homes(cx)),
     punctual(|it| at_once(it.code.audience.has_news()), |it, cx| it.announce_deploys(cx)),
-    punctual(|it| Some(it.next_copies_at()), |it, cx| it.send_copies(cx)),
+    patient(|it| Some(it.next_copies_at()), |it, cx| it.send_copies(cx)),
     punctual(|it| it.backups.deadline(), |it, cx| it.check_backups(cx)),
     punctual(|it| it.next_trade_work(), |it, cx| it.retry_trades(cx)),
     punctual(|it| at_once(!it.readers.unsettled.released.is_empty()), |it, cx| it.wake_settled(cx)),
@@ -88,10 +102,12 @@ chores![
 impl Owner {
     /// Queues or does whatever has come due.
     pub fn tick(&mut self, cx: &mut Context) {
+        let is_backlog_first = cx.has_inherited_backlog && !self.books.knows_its_pace(cx.link.now);
         each_chore(
             #[inline(always)]
             |chore| {
-                if (chore.due)(self).is_some_and(|due| due <= cx.link.now) {
+                let waits = chore.urgency == Urgency::Patient && is_backlog_first;
+                if !waits && (chore.due)(self).is_some_and(|due| due <= cx.link.now) {
                     // Otherwise all chores' code would lie between the questions.
                     std::hint::black_box(chore.run)(self, cx);
                 }
@@ -109,7 +125,7 @@ impl Owner {
         each_chore(
             #[inline(always)]
             |chore| {
-                if let Some(due) = chore.wakes_node.then(|| (chore.due)(self)).flatten() {
+                if let Some(due) = (chore.urgency != Urgency::Lazy).then(|| (chore.due)(self)).flatten() {
                     earliest = earliest.min(due);
                 }
             },

@@ -3,6 +3,9 @@
 //! The ledger keeps a listen as a watch on a topic, and it takes its turns in the watches' queue. Unlike a watch it skips
 //! nothing: it has one run at a time, for the next emit or gap in its topic's backlog. What it has heard is not logged, so
 //! a new owner begins with a gap.
+//!
+//! One failover makes a gap in thousands of topics, and a `_missed` usually fetches what it listens to. So those gaps are told a few
+//! in each step, once the node has served the requests that waited for the failover. A topic's next emit brings its gap at once.
 
 use crate::context::Context;
 use crate::ledger::{Start, Watch};
@@ -12,13 +15,15 @@ use crate::listening::{Asking, Position, Standing};
 use crate::owner::Owner;
 use crate::owner::schedule::queue::Queues;
 use crate::owner::triggers::payers::Payers;
-use indexmap::IndexMap;
+use indexmap::{IndexMap, IndexSet};
 use lanternfall_model::backup::split_avatar_mark;
 use lanternfall_model::messages::{listen_run, split_topic, topic_of_run};
 use lanternfall_model::{Map, Micros, Name, NodeId, Packed, Seeded, ShardId, handler_of};
 use lanternfall_script::{Invocation, Script};
 
 pub const MISSED: &str = "_missed";
+/// A step tells this part of the untold gaps, and at least one.
+const GAPS_DIVISOR: usize = 256;
 
 struct Listener {
     /// The name of its handler's events.
@@ -45,6 +50,8 @@ pub struct Listens {
     backlog_bytes: usize,
     listeners: usize,
     rounds: Rounds,
+    /// The topics whose listeners may have a gap that they are not yet queued for.
+    untold: IndexSet<Name, Seeded>,
 }
 
 /// The topic, if a listen started this handler.
@@ -72,6 +79,16 @@ impl Listener {
     }
 }
 
+impl Topic {
+    fn queue_all(&mut self, name: &Name, queues: &mut Queues) {
+        self.has_failure = false;
+        for (id, listener) in &mut self.listeners {
+            listener.has_failed = false;
+            listener.queue_if_due((id, name), &self.backlog, queues);
+        }
+    }
+}
+
 impl Listens {
     pub fn len(&self) -> usize {
         self.listeners
@@ -84,6 +101,11 @@ impl Listens {
     #[inline]
     pub fn deadline(&self) -> Option<Micros> {
         self.rounds.deadline()
+    }
+
+    #[inline]
+    pub fn has_untold_gaps(&self) -> bool {
+        !self.untold.is_empty()
     }
 
     pub fn has_listener(&self, id: &Name, topic: &Name) -> bool {
@@ -133,7 +155,7 @@ impl Owner {
 
     /// Says whether there was such a listener.
     pub(in crate::owner) fn remove_listener(&mut self, id: &Name, name: &Name) -> bool {
-        let Listens { topics, backlog_bytes, listeners, rounds } = &mut self.triggers.listens;
+        let Listens { topics, backlog_bytes, listeners, rounds, untold, .. } = &mut self.triggers.listens;
         let Some(topic) = topics.get_mut(name) else { return false };
         let Some(listener) = topic.listeners.swap_remove(id) else { return false };
         *listeners -= 1;
@@ -144,6 +166,7 @@ impl Owner {
         if topic.listeners.is_empty() {
             topics.remove(name);
             rounds.remove(name);
+            untold.swap_remove(name);
         }
         true
     }
@@ -176,31 +199,41 @@ impl Owner {
         }
         for (topic, standing) in standings {
             self.triggers.listens.rounds.note_answered(&topic, asked);
-            self.add_to_backlog(&topic, |backlog| backlog.handle_standing(standing, asked, now));
+            if self.add_to_backlog(&topic, |backlog| backlog.handle_standing(standing, asked, now)) {
+                self.triggers.listens.untold.insert(topic);
+            }
+        }
+    }
+
+    pub(in crate::owner) fn tell_gaps(&mut self, cx: &Context) {
+        if cx.has_inherited_backlog {
+            return;
+        }
+        let Listens { topics, untold, .. } = &mut self.triggers.listens;
+        for name in untold.drain(untold.len() - untold.len().div_ceil(GAPS_DIVISOR)..) {
+            topics.get_mut(&name).expect("it ends with its topic").queue_all(&name, &mut self.schedule.queues);
         }
     }
 
     pub fn handle_heard(&mut self, topic: &Name, position: Position, data: Option<&Packed>) {
         let args = || data.map(|data| args_of(topic, data.clone()));
-        self.add_to_backlog(topic, |backlog| backlog.handle_emit(position, args()));
+        if self.add_to_backlog(topic, |backlog| backlog.handle_emit(position, args())) {
+            let topics = &mut self.triggers.listens.topics;
+            topics.get_mut(topic).expect("it has just had news").queue_all(topic, &mut self.schedule.queues);
+        }
     }
 
-    fn add_to_backlog(&mut self, name: &Name, add: impl FnOnce(&mut Backlog)) {
+    /// Says whether the topic's listeners may now have something to hear.
+    fn add_to_backlog(&mut self, name: &Name, add: impl FnOnce(&mut Backlog)) -> bool {
         let Listens { topics, backlog_bytes, .. } = &mut self.triggers.listens;
         let (room, topic_count) = (self.books.capacities.shard_bytes / 32, topics.len());
-        let Some(Topic { backlog, listeners, has_failure, .. }) = topics.get_mut(name) else { return };
+        let Some(Topic { backlog, has_failure, .. }) = topics.get_mut(name) else { return false };
         let (others, before) = (*backlog_bytes - backlog.bytes(), (backlog.end(), backlog.is_open()));
         add(backlog);
         // A topic may use what is free, and its equal part in any case.
         backlog.trim(room.saturating_sub(others).max(room / topic_count));
         *backlog_bytes = others + backlog.bytes();
-        if *has_failure || before != (backlog.end(), backlog.is_open()) {
-            *has_failure = false;
-            for (id, listener) in listeners {
-                listener.has_failed = false;
-                listener.queue_if_due((id, name), backlog, &mut self.schedule.queues);
-            }
-        }
+        *has_failure || before != (backlog.end(), backlog.is_open())
     }
 
     /// The event for a listener whose turn has come, if it has anything to hear.

@@ -51,7 +51,11 @@ impl Owner {
     /// The same, and has its watchers look as soon as there can be a view.
     fn resume_target(&mut self, watched: &Watched, cx: &mut Context) {
         if self.follow_target(watched, cx) == Standing::Trusted {
-            group_of(&mut self.triggers.watches.by_target, watched).queue_all(&watched.0, &mut self.schedule.queues);
+            group_of(&mut self.triggers.watches.by_target, watched).queue_all(
+                &watched.0,
+                &mut self.schedule.queues,
+                cx,
+            );
         }
     }
 
@@ -81,7 +85,7 @@ impl Owner {
             freshness.note_changed(&watched, judgment, self.books.since, cx);
             let charge = Charge { bytes: cx.replicas.newest(id).map_or(0, View::bytes), ..group.charge };
             room.change(&watched, &mut group.charge, charge);
-            group.queue_all(id, &mut self.schedule.queues);
+            group.queue_all(id, &mut self.schedule.queues, cx);
         }
     }
 
@@ -91,7 +95,7 @@ impl Owner {
         for group in by_target.get_mut(id).into_iter().flatten() {
             let Following::Pinned(judgment) = &mut group.following else { continue };
             if freshness.note_changed(&(id.clone(), group.max_age_ms), judgment, self.books.since, cx) {
-                group.queue_all(id, &mut self.schedule.queues);
+                group.queue_all(id, &mut self.schedule.queues, cx);
             }
         }
     }
@@ -105,7 +109,7 @@ impl Owner {
             let group = group_of(by_target, &watched);
             let Following::Pinned(judgment) = &mut group.following else { unreachable!("only pinned ones are judged") };
             if freshness.review(&watched, judgment, self.books.since, cx) {
-                group.queue_all(&watched.0, &mut self.schedule.queues);
+                group.queue_all(&watched.0, &mut self.schedule.queues, cx);
             }
         }
     }
@@ -130,7 +134,7 @@ impl Owner {
             group.following = Following::CrowdedOut;
             let charge = Charge { is_crowded_out: true, ..group.charge };
             room.change(&watched, &mut group.charge, charge);
-            group.queue_all(&watched.0, &mut self.schedule.queues);
+            group.queue_all(&watched.0, &mut self.schedule.queues, cx);
         }
     }
 }
