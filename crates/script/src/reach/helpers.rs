@@ -19,9 +19,12 @@ enum Verdict {
     DoesMore,
 }
 
-/// By the closure's identity, in order.
+/// A closure's identity, and what is known of it.
+type Helper = (usize, Cell<Verdict>);
+
+/// They are in the order of their identities.
 #[derive(Default)]
-pub struct Helpers(OnceCell<Box<[(usize, Cell<Verdict>)]>>);
+pub struct Helpers(OnceCell<Box<[Helper]>>);
 
 /// The identities of the closures that `root` leads to through tables and upvalues.
 fn closures_behind(root: Val) -> Vec<usize> {
