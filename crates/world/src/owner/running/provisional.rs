@@ -140,6 +140,16 @@ impl Handler {
         self.unconfirmed().iter().map(|view| self.recall.asked_at(view.at))
     }
 
+    /// Whether one of its counts waits for a transfer's verdict, and its next run may still guess. That wait takes several round
+    /// trips, and the gate would keep others out for all of them.
+    #[inline]
+    pub(super) fn awaits_verdict_without_gate(&self) -> bool {
+        let is_held = |on: &Awaited| matches!(on, Awaited::Read { attempt, .. } if attempt.is_held);
+        self.recall.provisional.as_ref().is_some_and(|provisional| provisional.end > 0)
+            && (self.progress.waits.iter().any(|wait| is_held(&wait.on))
+                || self.provisional_reads().any(|read| read.due_ms.is_some() && is_held(&read.on)))
+    }
+
     /// Whether a run has come to anything but one more read, and has had no pause in which to confirm its views.
     #[inline]
     pub(super) fn has_outrun_its_views(&self, end: &TurnEnd, actions: &Actions) -> bool {
@@ -182,7 +192,7 @@ impl Owner {
         let lacks_last = handler.progress.waits.iter().any(is_missing);
         let turn = &mut handler.turn;
         let mut provisional = turn.recall.provisional.take().expect("it has such views");
-        let (mut is_pending, mut is_held, mut is_wrong) = (false, false, false);
+        let (mut is_pending, mut is_wrong) = (false, false);
         for view in &provisional.views {
             let Asked { on: Awaited::Read { query, attempt, .. }, due_ms, .. } = turn.recall.asked_at_mut(view.at)
             else {
@@ -198,10 +208,7 @@ impl Owner {
                     query.ids().iter().for_each(|id| self.note_answer_from(id, cx));
                     is_wrong |= answer.ok().as_ref().and_then(version_of) != Some(view.version);
                 }
-                None => {
-                    is_pending = true;
-                    is_held |= attempt.is_held;
-                }
+                None => is_pending = true,
             }
         }
         let confirmation = match (is_pending, is_wrong) {
@@ -211,7 +218,8 @@ impl Owner {
             (false, true) => {
                 cx.link.witness.note_path(FastPath::WrongView);
                 self.running.handlers.scenes.note_views(turn.start.life, false);
-                provisional.end = Ticket::MAX;
+                let may_go_on = self.running.handlers.scenes.wrong_runs(turn.start.life) < WRONG_RUNS_MAX;
+                provisional.end = if may_go_on { Ticket::MAX } else { 0 };
                 Confirmation::Wrong
             }
             (false, false) => {
@@ -222,11 +230,15 @@ impl Owner {
             }
         };
         turn.recall.provisional = Some(provisional);
-        // A transfer is about to change what it has counted, so the gate would keep others out for nothing.
-        if is_held {
+        confirmation
+    }
+
+    /// For a draft that stays paused.
+    #[inline]
+    pub(super) fn let_go_for_verdict(&mut self, handler: &mut Handler) {
+        if handler.awaits_verdict_without_gate() {
             self.let_go_if_alone(handler);
         }
-        confirmation
     }
 
     /// Has a draft look at its provisional views, if this is the ticket of one.
