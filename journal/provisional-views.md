@@ -28,7 +28,7 @@ The last read is a real one, since nothing follows it. A run learns which is las
 |---|---|
 | One-turn handlers go before the next reader, as plain writes did | Most failed pushes had overlapped two readers |
 | A draft with a wrong view lets those go before it tries again | So each waits for one round trip at most |
-| A draft lets go as soon as a count meets a transfer's hold | That view is about to be wrong |
+| A draft that may still guess waits for a transfer's verdict without the gate | That wait took 190 to 270 ms, and the view is about to be wrong |
 | A draft keeps the gate for a quarter more than its slowest round trip, and not for twice that | A pause now lasts as long as its slowest fetch. One reader of a paused node kept an event out for 340 ms. |
 | A reader reserves its target when it first meets its object's letters, unless it is a buyer | A `look` that met them twice took 646 ms |
 
@@ -47,5 +47,10 @@ Five real nodes with 40 ms between them, in quick builds on a busy host. A drive
 | The same, but one read after another from the third wrong try under the gate, 90 | 0 of 3,080 | 219, 328, 412 | 88, 157, 299 | 401, 782, 1,473 |
 | From the second, 90 | 0 of 3,040 | 219, 339, 426 | 88, 168, 324 | 393, 913, 1,564 |
 | From the first, 90 | 2 of 3,071 | 219, 387, 501 | 88, 187, 396 | 404, 1,167, 1,623 |
+| Every wait for a verdict without the gate, and one read after another once 3 runs in a row were wrong, 80 | 1 of 2,707 | 213, 323, 488 | 85, 160, 383 | 384, 871, 1,553 |
+| Once 6 were, as in the second row, 80 | 0 of 2,722 | 213, 328, 582 | 85, 162, 326 | 385, 877, 1,484 |
+| **Once 12 were, 80** | 0 of 2,681 | 213, 289, 416 | 85, 130, 183 | 378, 814, 1,227 |
+
+Going back to one read after another is bad for everyone, so it comes late.
 
 Seeds 1 to 200 have about 490 runs whose views are confirmed, and 220 with a wrong view.

@@ -10,6 +10,6 @@ A plain write then went before the next reader, but a call waited for the whole 
 
 **Fix.** The reader makes all its reads in one round trip, with [provisional views](../provisional-views.md). Writes and one-turn handlers go between any two tries. That page has the options and the figures.
 
-**What it cannot do.** If the objects that are read change in every round trip, the reader goes back to one read after another after six tries, and keeps writes out for that long. A handler that never ended would be worse.
+**What it cannot do.** If the objects that are read change in every round trip, the reader goes back to one read after another after twelve tries, and keeps writes out for that long. A handler that never ended would be worse.
 
 **Test.** `writes-behind-a-reader.test.luau`. Five of its cases fail without the fix.

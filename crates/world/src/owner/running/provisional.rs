@@ -24,7 +24,7 @@ use lanternfall_script::{Answered, Call, Query, Ticket, TurnEnd};
 /// A loop that reads until something changes must come to a pause.
 const VIEWS_MAX: usize = 16;
 /// An object's drafts read one after another once this many runs in a row have had a wrong view.
-const WRONG_RUNS_MAX: u8 = 6;
+const WRONG_RUNS_MAX: u8 = 12;
 /// So does one draft after this many runs, whatever luck the others have.
 const OUTDATINGS_MAX: u32 = 16;
 /// Even an old view shows a run which reads come next.
