@@ -54,3 +54,7 @@ Five real nodes with 40 ms between them, in quick builds on a busy host. A drive
 Going back to one read after another is bad for everyone, so it comes late.
 
 Seeds 1 to 200 have about 490 runs whose views are confirmed, and 220 with a wrong view.
+
+## Planted mistakes
+
+If a fetch's version is not compared, or a run may end on views that it has not confirmed, two cases of `writes-behind-a-reader.test.luau` fail each.

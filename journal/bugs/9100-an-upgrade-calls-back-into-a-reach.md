@@ -20,3 +20,4 @@ One letter then gets `conflict`, having done nothing. The manual of 0.3.0 names 
 | The call back passes only its caller's premises | The guard against lost updates is off for a handler that has let go, and a call back could not wait |
 
 **Test.** `upgrade-that-calls-a-reach.test.luau`, with a marked case for what remains.
+If the new holder forgets its past, a write passes it, and that file has a case which fails.

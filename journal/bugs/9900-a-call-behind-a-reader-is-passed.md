@@ -17,3 +17,4 @@ So the same swap happened behind any reach that had yet to write to X.
 | Any event, once the letter in the way is overdue | A failed server must not delay those who do not need it |
 
 **Tests.** `calls-behind-a-reader.test.luau`, and eighteen pairs of shapes in `reaches.test.luau`, of which ten failed.
+With the leads taken out, `calls-behind-a-reader.test.luau` fails again.

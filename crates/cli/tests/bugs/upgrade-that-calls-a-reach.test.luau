@@ -13,6 +13,13 @@ function hall.feed(self)
     self.state.last = count
     return number
 end
+function hall.feed_and_report(self)
+    local title = `{self.state.title} {self.state.count}`
+    world.write("slow:bank", { add = { n = 1 } })
+    world.call("yard:pet", "number")
+    world.write("slow:bank", { add = { n = 1 } })
+    self.state.report = title
+end
 function hall.overwrite(self)
     local count = self.state.count
     world.write("slow:bank", { add = { n = 1 } })
@@ -61,6 +68,17 @@ end)
 
 test("so do a write and a call back, one after the other", function()
     expect(sim.wait(deploy_during({ "rival", "feed" }, TWICE_UPGRADED_PET)[2]), 2)
+end)
+
+test("what its caller had read before it held stays guarded", function()
+    local feeding = deploy_during({ "rival", "feed_and_report" })[2]
+    while sim.get("hall:it").state.count == 0 do
+        sim.advance(10)
+    end
+    sim.write("hall:it", { set = { title = "new" } })
+    local since = sim.now()
+    sim.wait(feeding)
+    assert(sim.now() - since < 100, "the write has passed a handler that had read its field")
 end)
 
 test("its caller overwrites the call back's change no more than a holder does", function()

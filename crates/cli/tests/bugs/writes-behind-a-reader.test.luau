@@ -108,3 +108,16 @@ test("a reader ends though all that it reads keeps changing", function()
     end
     assert(sim.wait(audit)[1] < 90)
 end)
+
+for changed = 2, 3 do
+    test(`a second run does not trust the old replica of its read number {changed}`, function()
+        open()
+        local ids = { FAR[1], FAR[2], FAR[3] }
+        sim.send("near:cell", "audit", { args = ids })
+        sim.send(ids[changed], "inc")
+        local audit = sim.start("near:cell", "audit", { args = ids })
+        sim.advance(20)
+        sim.send("near:cell", "inc")
+        expect(sim.wait(audit)[1 + changed], 1)
+    end)
+end
