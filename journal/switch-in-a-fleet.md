@@ -77,6 +77,14 @@ They cost CPU. Eight nodes on four machines served 200 clients at 40,000 events 
 
 So they begin only once the switch's thread is 35% busy, and stop below 15%. A build in which every packet went to a courier held every promise through each kind of fault, on a grid of nine machines with TLS.
 
+## Planted mistakes
+
+| Mistake | Found by |
+|---|---|
+| Tickets stay good when a link's numbers are given afresh | `small_frames_keep_their_routes_while_large_ones_use_up_a_links_numbers` |
+| Tickets stay good under a new shape of the grid | `routes_follow_a_new_shape_before_the_old_links_close` |
+| A courier puts what it could not send behind what the switch has added meanwhile | The test with real threads missed it in one run of two. `what_the_owner_adds_during_a_couriers_send_follows_the_rest_of_that` was written for it. |
+
 ## What grows with the fleet at a node
 
 | Found | Why | Change |

@@ -140,26 +140,37 @@ impl Outlet {
 
     /// Sends what has been kept, on any thread. If the socket is full or broken, the poller tells the owner to go on.
     pub fn carry(&self) {
-        let mut output = self.output();
-        while !output.bytes.is_empty() {
-            // The owner must not wait for the kernel, so it may add more meanwhile.
-            let mut taken = Output { bytes: mem::take(&mut output.bytes), ..Output::default() };
-            drop(output);
+        // The owner must not wait for the kernel, so the lock is not held meanwhile, and the owner may add more.
+        while let Some(mut taken) = self.take_kept() {
             let outcome = taken.send_all(&self.socket);
-            taken.bytes.drain(..taken.written);
-            taken.bytes.shrink_to(SPARE_BYTES);
-            output = self.output();
-            taken.bytes.append(&mut output.bytes);
-            output.bytes = taken.bytes;
-            output.has_written |= taken.has_written;
+            self.put_back(taken);
             if outcome.is_err() {
-                if self.pass_to(Sender::OwnerOnceThereIsRoom, &mut output).is_err() {
+                if self.pass_to(Sender::OwnerOnceThereIsRoom, &mut self.output()).is_err() {
                     _ = self.socket.shutdown(Shutdown::Both);
                 }
                 return;
             }
         }
-        output.sender = Sender::Owner;
+    }
+
+    /// With nothing left, the courier's part ends.
+    fn take_kept(&self) -> Option<Output> {
+        let mut output = self.output();
+        if output.bytes.is_empty() {
+            output.sender = Sender::Owner;
+            return None;
+        }
+        Some(Output { bytes: mem::take(&mut output.bytes), ..Output::default() })
+    }
+
+    /// What the kernel has not taken goes before what the owner has added since.
+    fn put_back(&self, mut taken: Output) {
+        taken.bytes.drain(..taken.written);
+        taken.bytes.shrink_to(SPARE_BYTES);
+        let mut output = self.output();
+        taken.bytes.append(&mut output.bytes);
+        output.bytes = taken.bytes;
+        output.has_written |= taken.has_written;
     }
 
     fn pass_to(&self, sender: Sender, output: &mut Output) -> io::Result<()> {
@@ -171,5 +182,32 @@ impl Outlet {
             Sender::Owner | Sender::Courier => Interest::READABLE,
         };
         self.registry.reregister(&mut SourceFd(&self.socket.as_raw_fd()), self.token, interest)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use std::{io::Read, os::unix::net::UnixStream};
+
+    #[test]
+    fn what_the_owner_adds_during_a_couriers_send_follows_the_rest_of_that() {
+        let (poll, (near, mut far)) = (mio::Poll::new().unwrap(), UnixStream::pair().unwrap());
+        let outlet = Outlet::new(near.into(), &Arc::new(poll.registry().try_clone().unwrap()), Token(0)).unwrap();
+        assert!(outlet.reserve_for_courier());
+        (&outlet).write_all(b"first").unwrap();
+
+        let mut taken = outlet.take_kept().unwrap();
+        taken.written = outlet.socket.send(&taken.bytes[..2]).unwrap();
+        assert!(!outlet.reserve_for_courier());
+        (&outlet).write_all(b" second").and_then(|()| (&outlet).flush()).unwrap();
+        outlet.put_back(taken);
+        outlet.carry();
+        (&outlet).write_all(b" third").unwrap();
+
+        drop(outlet);
+        let mut read = String::new();
+        far.read_to_string(&mut read).unwrap();
+        assert_eq!(read, "first second third");
     }
 }
