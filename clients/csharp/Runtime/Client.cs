@@ -24,15 +24,13 @@ namespace Lanternfall
 
         private readonly ClientHandle handle;
         private readonly object pollLock = new object();
+        private readonly char[] letters = new char[1024];
         private volatile bool isDisposed;
 
         // This lock guards the fields below it.
         private readonly object sendLock = new object();
         private readonly Dictionary<ulong, Pending> pending = new Dictionary<ulong, Pending>();
-        private readonly CStrings methodText = new CStrings();
-        private readonly CStrings pathText = new CStrings();
-        private readonly CStrings bodyText = new CStrings();
-        private readonly CStrings keyText = new CStrings();
+        private readonly CStrings texts = new CStrings();
         private readonly IdTable idTable = new IdTable();
         private ulong lastTag;
 
@@ -78,7 +76,7 @@ namespace Lanternfall
                 try
                 {
                     IntPtr[]? pointers = ids == null ? null : idTable.PointersFrom(pin.AddrOfPinnedObject(), count);
-                    Native.Frame(handle, Register(frame), pathText.Of(region), number, pointers, xyz, (UIntPtr)count);
+                    Native.Frame(handle, Register(frame), texts.Of(region), number, pointers, xyz, (UIntPtr)count);
                 }
                 finally
                 {
@@ -120,7 +118,7 @@ namespace Lanternfall
                     {
                         IntPtr line = Native.Poll(handle.DangerousGetHandle(), count == 0 ? waitMs : 0);
                         if (line == IntPtr.Zero) break;
-                        Deliver(new Line(line));
+                        Deliver(new Line(line, letters));
                     }
                     return count;
                 }
@@ -161,7 +159,16 @@ namespace Lanternfall
             lock (sendLock)
             {
                 ulong tag = Register(request);
-                Native.Request(handle, tag, methodText.Of(method), pathText.Of(path), bodyText.Of(body), keyText.Of(key));
+                texts.Clear();
+                // The library answers an empty method or path with `invalid`.
+                int methodAt = texts.Add(method ?? ""), pathAt = texts.Add(path ?? ""), bodyAt = texts.Add(body ?? "");
+                int keyAt = key == null ? 0 : texts.Add(key);
+                byte[] text = texts.Bytes;
+                // Dispose takes this lock before it closes the handle.
+                IntPtr client = handle.DangerousGetHandle();
+                if (key == null) Native.Request(client, tag, ref text[methodAt], ref text[pathAt], ref text[bodyAt], IntPtr.Zero);
+                else Native.Request(client, tag, ref text[methodAt], ref text[pathAt], ref text[bodyAt], ref text[keyAt]);
+                GC.KeepAlive(handle);
                 return tag;
             }
         }

@@ -13,7 +13,8 @@ namespace Lanternfall
         public readonly string? Event;
         public readonly string Json;
 
-        public Line(IntPtr text)
+        /// <summary>It may write over <paramref name="letters"/>.</summary>
+        public Line(IntPtr text, char[] letters)
         {
             int at = "{\"tag\":".Length;
             Tag = ReadNumber(text, ref at);
@@ -31,7 +32,20 @@ namespace Lanternfall
                 Event = Marshal.PtrToStringUTF8(text + at, CountUntil('"', text + at))!;
                 at += Event.Length + "\",\"data\":".Length;
             }
-            Json = Marshal.PtrToStringUTF8(text + at, CountUntil('\0', text + at) - "}".Length)!;
+            Json = ReadJson(text + at, letters);
+        }
+
+        /// <summary>Most answers are short and in ASCII. Under Mono, the decoder takes twice as long for those.</summary>
+        private static string ReadJson(IntPtr text, char[] letters)
+        {
+            for (int count = 0; count < letters.Length; count++)
+            {
+                byte letter = Marshal.ReadByte(text, count);
+                if (letter == 0) return new string(letters, 0, count - "}".Length);
+                if (letter > 127) break;
+                letters[count] = (char)letter;
+            }
+            return Marshal.PtrToStringUTF8(text, CountUntil('\0', text) - "}".Length)!;
         }
 
         private static ulong ReadNumber(IntPtr text, ref int at)

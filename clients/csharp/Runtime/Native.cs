@@ -13,9 +13,12 @@ namespace Lanternfall
         [DllImport(Library, EntryPoint = "lf_open", CallingConvention = C)]
         public static extern ClientHandle Open(byte[]? cluster, [Out] byte[] error, UIntPtr errorSize);
 
+        // Mono calls into its runtime twice for each array that it passes, and not at all for a reference.
         [DllImport(Library, EntryPoint = "lf_request", CallingConvention = C)]
-        public static extern void Request(
-            ClientHandle client, ulong tag, byte[]? method, byte[]? path, byte[]? body, byte[]? key);
+        public static extern void Request(IntPtr client, ulong tag, ref byte method, ref byte path, ref byte body, ref byte key);
+
+        [DllImport(Library, EntryPoint = "lf_request", CallingConvention = C)]
+        public static extern void Request(IntPtr client, ulong tag, ref byte method, ref byte path, ref byte body, IntPtr noKey);
 
         [DllImport(Library, EntryPoint = "lf_frame", CallingConvention = C)]
         public static extern void Frame(

@@ -28,6 +28,8 @@ namespace Lanternfall.Tests
             string[] bodies = ids.Select((id, at) => $"{{\"avatar\": \"{id}\", \"args\": {{\"force\": {at}}}}}").ToArray();
             var xyz = new float[3 * Avatars];
             var random = new Random(1);
+            // The region may have had an earlier run's frames.
+            ulong firstFrame = (ulong)DateTimeOffset.UtcNow.ToUnixTimeMilliseconds();
             var unanswered = new Queue<Task<Answer>>();
             var times = new List<(double Frame, double Events, double Poll)>();
             int sent = 0, failures = 0, slow = 0, slowByCollector = 0, slowControls = 0;
@@ -51,7 +53,7 @@ namespace Lanternfall.Tests
 
                 int collections = GC.CollectionCount(0);
                 double began = Now();
-                unanswered.Enqueue(client.Frame("north-1", (ulong)tick, ids, xyz));
+                unanswered.Enqueue(client.Frame("north-1", firstFrame + (ulong)tick, ids, xyz));
                 double framed = Now();
                 for (; sent < (long)tick * EventsASecond / Hz; sent++)
                 {
