@@ -44,6 +44,8 @@ pub struct Reader<'a, F> {
     cut: &'a Cut,
     settlement: Arc<Settlement>,
     memory: Arc<Semaphore>,
+    /// Bounds the threads that work on pages. Each has a heap of its own, whose memory the kernel must first clear.
+    threads: Semaphore,
     window: RefCell<Window>,
     window_changed: Notify,
     progress: ProgressBar,
@@ -58,6 +60,7 @@ impl<'a, F: Form> Reader<'a, F> {
             cut,
             settlement: Arc::new(settlement),
             memory: Arc::new(Semaphore::new(HELD_BYTES_MAX)),
+            threads: Semaphore::new(std::thread::available_parallelism().map_or(1, usize::from) + 1),
             window: RefCell::new(Window::up_to(BYTES_IN_FLIGHT)),
             window_changed: Notify::new(),
             progress: progress(cut.captures.iter().map(|captured| captured.objects).sum()),
@@ -89,15 +92,14 @@ impl<'a, F: Form> Reader<'a, F> {
                 self.progress.dec(count(&pages));
                 pages.clear();
             }
-            let (after, bytes, settlement) = (changes.page.next, changes.page.bytes, self.settlement.clone());
-            let text = tokio::task::spawn_blocking(move || {
-                lower_priority();
-                F::page(changes, &settlement)
-            });
-            if after.is_some() {
-                next = Some(self.fetch(shard, request(after), bytes).await?);
-            }
-            let text = text.await??;
+            let (after, bytes) = (changes.page.next, changes.page.bytes);
+            let fetch_next = async {
+                if after.is_some() {
+                    next = Some(self.fetch(shard, request(after), bytes).await?);
+                }
+                anyhow::Ok(())
+            };
+            let (text, ()) = tokio::try_join!(self.work_on(changes), fetch_next)?;
             self.progress.inc(F::objects_in(&text));
             pages.push(text);
         }
@@ -106,6 +108,15 @@ impl<'a, F: Form> Reader<'a, F> {
         self.progress.inc(kept.saturating_sub(sent));
         _ = self.client.request(call(shard, Backup::Abandon { take: self.cut.take }, KEEP_MS)).await;
         Ok(ReadShard { captured: captured.clone(), pages, _memory: memory })
+    }
+
+    async fn work_on(&self, changes: Changes) -> anyhow::Result<F::Page> {
+        let (_thread, settlement) = (self.threads.acquire().await?, self.settlement.clone());
+        let work = move || {
+            lower_priority();
+            F::page(changes, &settlement)
+        };
+        Ok(tokio::task::spawn_blocking(work).await??)
     }
 
     /// `bytes` is how large the page is likely to be.
