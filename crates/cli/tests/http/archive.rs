@@ -399,3 +399,24 @@ fn a_world_that_is_half_restored_from_a_file_never_serves() {
     assert_eq!((codes, creation), ([503; 4], 503));
     assert_eq!([1, 199_999].map(read), [200; 2]);
 }
+
+#[test]
+fn a_large_restore_halves_the_shards_while_they_are_empty() {
+    let (old, dir) = (Cluster::start(4), tempfile::tempdir().unwrap());
+    let (file, text) = (dir.path().join("backup.jsonl"), "x".repeat(60_000));
+    // About 54 MiB for each of four shards, which may have 48.
+    for first in (0..3_750).step_by(250) {
+        let lines =
+            (first..first + 250).map(|n| format!("{}\n", json!({ "id": format!("f{n}"), "state": { "text": text } })));
+        old.ok(1, "POST", "/v1/objects", lines.collect::<String>());
+    }
+    succeed(command("backup", &old, &file));
+
+    let new = Cluster::start_with(&["--nodes", "4", "--shards-per-node", "1"]);
+    assert_eq!(succeed(with(command("restore", &new, &file), &["--keep-tokens"]))["objects"], 3_750);
+    let listed = new.ok(1, "GET", "/v1/cluster/shards", "");
+    let first_slots = listed["shards"].as_array().unwrap().iter().map(|shard| shard["first_slot"].as_u64().unwrap());
+    let mut first_slots = Vec::from_iter(first_slots);
+    first_slots.sort_unstable();
+    assert_eq!(first_slots, Vec::from_iter((0..8).map(|eighth| eighth << 29)));
+}

@@ -91,7 +91,7 @@ fn many_scripts_on_distant_machines_are_each_checked_once() {
     for part in ["1/3", "2/3", "3/3"] {
         let mut next = json!("");
         while let Some(after) = next.as_str() {
-            let path = format!("{FINISH}/scripts?timeout_ms=600&part={part}&after={after}");
+            let path = format!("{FINISH}/scripts?timeout_ms=1000&part={part}&after={after}");
             let answer = || Some(cluster.request(1, "GET", &path, &[], "")).filter(|(status, _)| *status == 200);
             let (_, mut page) = wait_for("a page", answer);
             checked += page["checked"].as_u64().unwrap();

@@ -6,6 +6,7 @@ pub mod reading;
 mod register;
 pub mod restore;
 mod sending;
+mod splitting;
 pub mod take;
 mod tokens;
 

@@ -1,7 +1,7 @@
 //! Restoring a backup. The file is read whole before the cluster is touched, and no script runs until the world is whole.
 
 use super::sending::{TIMEOUT_MS, call_of, send_all};
-use super::{aside, call, count, on_a_thread, progress, register, tokens};
+use super::{aside, call, count, on_a_thread, progress, register, splitting, tokens};
 use crate::everyday::archive::chain::{Assembled, Moment};
 use crate::everyday::archive::meeting::Meeting;
 use crate::everyday::http::Http;
@@ -61,9 +61,9 @@ pub async fn run(args: Args, common: &Common) -> anyhow::Result<()> {
         // It is opened once, since a later backup may take its path meanwhile.
         let file = load::open(&args.file).with_context(|| format!("cannot read {}", args.file.display()))?;
         ensure!(args.part == Part::WHOLE, "only an archive's folder can be restored in parts");
-        let restore = Restore::read(file)?;
+        let (file_bytes, restore) = (file.metadata()?.len(), Restore::read(file)?);
         check_time(&restore.header, args.at)?;
-        return fill(restore, common.client().await?, &mut None, &args, common).await;
+        return fill((restore, file_bytes), common.client().await?, &mut None, &args, common).await;
     }
     let (moment, part, erased) = (Moment::choose(&args.file, args.at)?, args.part, erased::read(&args.file)?);
     let client = common.client().await?;
@@ -71,9 +71,9 @@ pub async fn run(args: Args, common: &Common) -> anyhow::Result<()> {
     let mut meeting = if part.count > 1 { Some(Meeting::join(&client, moment.take(), part).await?) } else { None };
     let read = move || {
         let Assembled { file, slots } = moment.assemble(part, &erased)?;
-        let mut restore = Restore::read(file)?;
+        let (file_bytes, mut restore) = (file.metadata()?.len(), Restore::read(file)?);
         restore.share(slots);
-        anyhow::Ok(restore)
+        anyhow::Ok((restore, file_bytes))
     };
     let restored = async { fill(on_a_thread(read).await?, client, &mut meeting, &args, common).await }.await;
     if let Some(meeting) = meeting.filter(|_| restored.is_err()) {
@@ -150,7 +150,7 @@ async fn send_stages(
 }
 
 async fn fill(
-    mut restore: Restore<File>,
+    (mut restore, file_bytes): (Restore<File>, u64),
     mut client: Client,
     meeting: &mut Option<Meeting>,
     args: &Args,
@@ -162,6 +162,8 @@ async fn fill(
     if is_first {
         // The count alone lets two runs begin at once, or one wake in the world that another has restored.
         client.request(call(&CLAIMED, Backup::ClaimForRestore, TIMEOUT_MS)).await?;
+        let own_bytes = splitting::world_bytes(file_bytes, restore.summary.objects);
+        splitting::split_for(own_bytes * u64::from(args.part.count), &mut client, common).await;
     }
     let stages = async {
         let mut notice = None;
