@@ -86,3 +86,20 @@ Each pair below is a run without an archiver and then one with it.
 
 Runs without an archiver differ by up to 26% among themselves, which explains the pair with 19%, and probably an earlier pair of `world` with 16%. The host was overloaded during the second and third rows.
 Copying the history costs about 1%, and an increment under `market` about 0.8 s of CPU. At the default of five minutes, that is another 0.3%.
+
+## Profiles of a backup and a restore
+
+**A restore of ten million objects was bound by the servers.** Four parts took 49 s and one took 98. Two thirds of the servers' samples were in the threads that load and snapshot shards, since 16 shards split into 46 as they filled, and every member then divided each ledger.
+A cluster that was founded with 48 shards took 47 s of CPU in place of 138. So the first part now halves the empty shards until the backup will fit, with the order that `shard split` uses.
+The first version waited for its client to hear of each new map. That takes 5 s, so it made four cuts in its 20 s and gained nothing. It now asks for a round of cuts and connects anew, and 16 shards become 64 in under 3 s.
+
+**A backup spent up to a third of its time in the kernel,** which cleared huge pages for 16 threads' heaps, 735 MB in all. The threads are now bounded by the cores. With ten million objects that shows no gain in time.
+
+| Ten million objects, with the bounded threads | Time, s | CPU of the busiest process, s | CPU of all, s |
+|---|---|---|---|
+| A whole backup | 12.2, 13.1, 11.2 | 12.0, 12.9, 11.2 | The same |
+| An increment after a change of 1%, with 3.0% of the bytes | 0.74, 0.59, 1.05 | 0.5, 0.5, 0.9 | The same |
+| A whole backup in four parts | 5.2, 4.9, 5.2 | 5.0, 4.7, 4.9 | 18.1, 16.6, 16.5 |
+
+Four parts are 2.3, 2.7 and 2.2 times as fast as one, so that goal is still missed on this host. No part waits. The same work takes 1.3 to 1.5 times the CPU when four cores do it, and the busiest part has 10 to 20% more than the mean.
+The host explains much of the first factor: four copies of `zstd` on these cores each took 1.1 to 1.5 times as long as one alone.

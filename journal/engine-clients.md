@@ -53,6 +53,19 @@ Each request makes a task and a string, which the design asks for. A server that
 
 The first call under .NET took 6 to 8 ms, in both runs of the failover test. The constructor now sends two requests that the library refuses, so that their code is compiled. The next run had no such call.
 
+### Mono's calls into its runtime
+
+A later profile of the tick's thread showed that Mono enters its runtime twice for each array that it passes, and again to decode each answer. So a request's four strings now share one buffer and pass by reference, and short answers in ASCII are read by hand.
+The two changes were timed together, in alternating runs of 20 s on four reserved cores, with a `quick` build.
+
+| Runtime | Median before, ms | After | p99 before, ms | After |
+|---|---|---|---|---|
+| Mono | 1.77 / 1.70 | 1.23 / 0.91 | 2.61 / 2.69 | 2.18 / 1.90 |
+| .NET, one pair | 0.73 | 0.78 | 1.12 | 1.32 |
+
+.NET gained nothing, and was already under the goal in these runs. Three more runs of each gave a p99 of 1.06 to 1.49 ms for .NET, and 2.20 to 2.38 for Mono.
+In those, 58 of the 59 ticks that took 2 ms had a garbage collection. Mono collects about every 15 ticks, for 0.8 ms, and .NET about every 300, for 3 to 9 ms. So only an interface with no task and no string for each request would meet the goal in every tick. It was not built.
+
 ## Testing the 5 ms
 
 The design says that no call but a waiting poll takes 5 ms, through a kill and a pause. A busy machine can hold up any call for that long.

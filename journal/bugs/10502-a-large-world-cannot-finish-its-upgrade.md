@@ -13,4 +13,6 @@
 
 Equal sources are still checked once for each script. A cache would not have helped this world, whose scripts all differ.
 
+Four nodes with a round trip of 40 ms checked 40,000 scripts of 220 bytes in 4.8 and 4.9 s. Larger scripts and the 32 machines were not measured here.
+
 **Test.** `many_scripts_on_distant_machines_are_each_checked_once` has the second case, which now takes 0.7 s.
