@@ -97,6 +97,13 @@ fn fields_and_indexes_near_two_to_the_31_do_not_wrap_round() {
     assert_eq!(result_of(body), json!([2147483647, false, 1, 4294967295_u32, 3221225472_u32]));
 }
 
+#[test]
+fn a_shift_by_two_to_the_31_leaves_no_bit() {
+    let body = "local far = tonumber('-2147483648')
+        return { bit32.lshift(7, far), bit32.rshift(7, far), bit32.arshift(7, far), bit32.lshift(7, -1) }";
+    assert_eq!(result_of(body), json!([0, 0, 0, 3]));
+}
+
 /// In a comparator an error is a C++ exception, and elsewhere the engine raises it.
 #[test]
 fn an_error_is_the_same_whether_or_not_its_thread_can_yield() {
