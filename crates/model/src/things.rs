@@ -36,14 +36,20 @@ pub struct Packing {
     pub ends_handlers: bool,
 }
 
+/// Every view and every change of state asks, so it compares eight bytes at a time.
 #[inline]
 pub fn is_thing(id: &str) -> bool {
-    id.as_bytes().contains(&(OWNER_MARK as u8))
+    let (id, mark) = (id.as_bytes(), OWNER_MARK as u8);
+    let has_mark = |word: &[u8; 8]| word.iter().fold(false, |found, byte| found | (*byte == mark));
+    match id.last_chunk() {
+        Some(last) => has_mark(last) || id.as_chunks().0.iter().any(has_mark),
+        None => id.contains(&mark),
+    }
 }
 
 #[inline]
 pub fn owner_of(id: &str) -> Option<&str> {
-    id.split_once(OWNER_MARK).map(|(_, owner)| owner)
+    if is_thing(id) { id.split_once(OWNER_MARK).map(|(_, owner)| owner) } else { None }
 }
 
 /// The serial that the item's first ancestor was minted with.
@@ -168,6 +174,17 @@ mod tests {
         let placement = Placement { item: "wren/chair#ab".into(), state: Packed::NIL, properties: None };
         for other in ["r:ab", "r:cd~ada", "bo:worn.ab~ada", "r:x.ab~ada"] {
             assert_eq!(placement.check(other).unwrap_err().code, Code::Invalid, "{other}");
+        }
+    }
+
+    #[test]
+    fn the_mark_is_found_at_any_place_in_an_id_of_any_length() {
+        for length in 0..40 {
+            assert_eq!(owner_of(&"a".repeat(length)), None);
+            for before in 0..length {
+                let owner = "b".repeat(length - before - 1);
+                assert_eq!(owner_of(&format!("{}~{owner}", "a".repeat(before))), Some(&*owner));
+            }
         }
     }
 }
