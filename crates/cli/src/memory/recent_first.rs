@@ -6,7 +6,6 @@
 
 #![allow(unsafe_code)]
 
-use lanternfall_model::prefetch_bytes;
 use mimalloc::MiMalloc;
 use std::alloc::{GlobalAlloc, Layout};
 use std::cell::Cell;
@@ -18,8 +17,6 @@ const CLASSES: usize = Class::of_size(LARGEST_BYTES).number + 1;
 /// A stack holds this many blocks at most, and this many bytes. A busy node has several hundred requests in flight.
 const DEPTH: usize = 1_031;
 const STACK_BYTES: usize = 128 << 10;
-/// How much of a stack's next block is loaded into the cache.
-const AHEAD_BYTES: usize = 512;
 
 pub struct RecentFirst;
 
@@ -73,13 +70,9 @@ impl Stack {
     }
 
     #[inline]
-    fn pop(&self, bytes: usize) -> Option<*mut u8> {
+    fn pop(&self) -> Option<*mut u8> {
         let last = self.len.get().checked_sub(1)?;
         self.len.set(last);
-        // The next block of this size will soon be filled, and may have left the cache since it was freed.
-        if let Some(next) = self.blocks.get(last.wrapping_sub(1)) {
-            prefetch_bytes(next.get(), bytes.min(AHEAD_BYTES));
-        }
         self.blocks.get(last).map(Cell::get)
     }
 
@@ -104,10 +97,7 @@ unsafe impl GlobalAlloc for RecentFirst {
         unsafe fn fresh(layout: Layout) -> *mut u8 {
             unsafe { MiMalloc.alloc(Class::of(layout).map_or(layout, Class::layout)) }
         }
-        Class::of(layout)
-            .and_then(Stack::of)
-            .and_then(|stack| stack.pop(layout.size()))
-            .unwrap_or_else(|| unsafe { fresh(layout) })
+        Class::of(layout).and_then(Stack::of).and_then(Stack::pop).unwrap_or_else(|| unsafe { fresh(layout) })
     }
 
     #[inline]
