@@ -108,6 +108,7 @@ One page for each design decision: the problem, the options with their numbers, 
 - [Sales for every usual purchase](wider-sales.md): calls after the trade, several kinds, and a prelude that remembers
 - [Fewer bytes for a purchase](shorter-records.md): short records, and a compressed history
 - [Huge pages](huge-pages.md): 2 to 6%, once memory has settled
+- [The last percents of an event](last-percents.md): where a rise of 3% came from, small gains, and the sanitizers
 - [Where the time goes](cost-of-a-beat.md) now that the instructions are few, the peaks against 0.3.0, and the guided build
 - [Budgets of instructions](budgets.md), which keep what has been gained
 - [All that grows in a node](bounds.md), and [what can end a handler](refusals.md)
@@ -150,7 +151,7 @@ One page for each design decision: the problem, the options with their numbers, 
 
 ## Runs
 
-- Speed: [the baseline](runs/baseline.md), [figures up to 62b93f0](runs/figures-to-62b93f0.md), [the cost of the fixes since](runs/cost-of-fixes.md), [each feature](runs/feature-timing.md), [small pages](runs/cost-of-small-pages.md), [memory over an hour](runs/node-memory.md)
+- Speed: [the baseline](runs/baseline.md), [figures up to 62b93f0](runs/figures-to-62b93f0.md) and [up to 02a30da1](runs/figures-to-02a30da1.md), [the cost of the fixes since](runs/cost-of-fixes.md), [each feature](runs/feature-timing.md), [small pages](runs/cost-of-small-pages.md), [memory over an hour](runs/node-memory.md)
 - [The cost of the gate](runs/cost-of-the-gate.md), against 7cc21189
 - Scale: [from 32 to 2,000 nodes](runs/scale-runs.md), [separate machines since 7cc21189](runs/separate-machines.md), and [packets in the simulator](runs/simulated-scale.md)
 - Promises: [the harness](runs/harness-runs.md), [the check of 62b93f0](runs/final-check.md), [later checks](runs/promise-checks.md), [open seeds](runs/open-seeds.md), [upgrades](runs/upgrade-check.md), [roles](runs/roles-pass.md), [tries of the fixes](runs/tries-of-the-fixes.md)

@@ -50,7 +50,7 @@ Runs measured for 20 s, or for 10 s at the rate of 10,000. A dash means that ove
 
 ## HTTP and C#
 
-These are of `e5706467` alone, and [the manual](../docs/performance.md#over-http) has their commands and every run.
+These are of `e5706467` alone, and [the page of older figures](runs/figures-to-02a30da1.md#over-http) has their commands and every run.
 The HTTP runs ended each of the three rounds, and the slow second ones fell in a round that waited for the host. So did all the C# runs, which ended the third.
 In the second round, asyncio missed both of its goals. Neither C# runtime kept every tick under 2 ms, and most slow ticks had no garbage collection.
 

@@ -44,5 +44,5 @@ With one shard a node and four busy nodes, the prototypes reached 6.7 for the mi
 
 ## Other systems
 
-[Performance](../docs/performance.md#other-systems) has the figures. All three systems deduplicated purchases. Lanternfall had an open-loop load of 25,000 purchases or 200,000 key checks a second.
+[The page of older figures](runs/figures-to-02a30da1.md#other-systems) has the figures. All three systems deduplicated purchases. Lanternfall had an open-loop load of 25,000 purchases or 200,000 key checks a second.
 SpacetimeDB had 2,560 calls in flight, and was built without link-time optimisation, so a release may be faster. TigerBeetle had batches of 4,000, with a purchase as two linked transfers.

@@ -46,7 +46,7 @@ Beats take a fifth to a quarter of the CPU. A period of 4 ms saves 4 to 7%, and 
 ## What each change gains
 
 Prefetches were switched on and off every 80 ms within one run, 130 times each, and are known to within 1%. The others ran side by side with a cluster that lacked them, four times.
-Commit `b69bad42` has all the switches, and the designs that lost.
+The switches and the designs that lost were in a trial, `b69bad42`. That commit is not in the history, so the trial's code was not kept.
 
 | Change | `world` | `market` | `town` | Verdict |
 |---|---|---|---|---|
@@ -102,7 +102,7 @@ These are answers for each core at fixed rates, in one run each:
 
 ## The guided build, and other systems
 
-`scripts/build` trained on `world`, `market`, `town`, the city and HTTP, and took 55 minutes on three busy cores. Its commit is `f5377c3e`, the newer build above.
+`scripts/build` trained on `world`, `market`, `town`, the city and HTTP, and took 55 minutes on three busy cores. It was built from `f5377c3e`, the newer build above. That commit was not kept, though the changes marked as kept above were.
 It took turns with the other systems on the same cores, drivers included, for 8 s each. **The host was overloaded, and all but one of Lanternfall's runs broke the limit on waits.**
 The first two rounds had three cores, and the third had eight. Figures are for each core and second.
 
@@ -117,4 +117,4 @@ The first two rounds had three cores, and the third had eight. Figures are for e
 
 The guided build gains 1.22 to 1.30 times in `world`, and 1.08 to 1.31 in `market`. That includes link-time optimisation.
 It is a few percent too high: the `quick` program was `b69bad42`, which lacks the switch's changes of `2188ac17`, and it had frame pointers.
-TigerBeetle made 53,000 to 60,000 [on another day](../docs/performance.md#other-systems), so the lead over it needs a quiet host to confirm it.
+TigerBeetle made 53,000 to 60,000 [on another day](runs/figures-to-02a30da1.md#other-systems), so the lead over it needs a quiet host to confirm it.

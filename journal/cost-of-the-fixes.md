@@ -1,7 +1,7 @@
 # What the fixes since 0.2.0 cost
 
 5fe159e7 and aa70cd7d took turns, three times each, on an idle 32-core AMD EPYC virtual machine, with thin link-time optimisation. No run had an error or a wrong answer.
-[Performance](../docs/performance.md#one-machine) has the first two commands, and the newer build's runs of them. The failover is `harness outage --peak 100000 --kinds kill`.
+[The page of older figures](runs/figures-to-02a30da1.md#one-machine) has the first two commands, and the newer build's runs of them. The failover is `harness outage --peak 100000 --kinds kill`.
 
 | | 5fe159e7 | aa70cd7d |
 |---|---|---|

@@ -33,7 +33,7 @@ A queue of lines would have needed its own rules for newest views and missed emi
 ## The cost of a tick
 
 The goal is under 2 ms in the client for a tick of 5,000 positions and 667 events. The figures are medians in ms, from two runs of 10 s each.
-The host was overloaded throughout, and runs of one build differed by up to a third. [The manual](../docs/performance.md#a-c-game-server) has the final runs.
+The host was overloaded throughout, and runs of one build differed by up to a third. [The page of older figures](runs/figures-to-02a30da1.md#a-c-game-server) has the final runs.
 
 | Step | .NET | Mono | What showed it |
 |---|---|---|---|

@@ -64,7 +64,7 @@ A deploy no longer refuses a script whose constants collide, since they load as 
 
 Two tests run random handlers. The first requires the results, patches, calls and notes of b9587499, to the byte. The second adds errors, preemption and exhausted memory,
 and requires the same from a new engine as from one whose collector and other handlers run at every wait.
-AddressSanitizer would see only the C++, since Rust's needs a nightly compiler, and Rust reads Luau's objects directly. So debug builds tell valgrind which blocks are free, and under valgrind the arena reuses none at once.
+AddressSanitizer would see only the C++, since Rust's needs a nightly compiler, and Rust reads Luau's objects directly. [It has since been run with one.](last-percents.md#the-sanitizers) Debug builds tell valgrind which blocks are free, and under valgrind the arena reuses none at once.
 It found nothing in 400 cases of each of those tests, or in 159 of the engine's other tests. With the collector's marking of a stub's bytes taken out, it reported the read of freed memory.
 
 ## What is left

@@ -1,6 +1,6 @@
 # Followers tell the next party
 
-**Not on main.** It is commit 70afe896, on the branch `wip/forwarding`. It gains what was hoped, but nothing yet shows that it is safe.
+**Not on main.** It was commit 70afe896, which is not in the history, so the trial's code was not kept. It gained what was hoped, but nothing showed that it was safe.
 
 ## The problem
 

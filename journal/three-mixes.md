@@ -31,7 +31,7 @@ There is no loss, and every pair of ranges overlaps. For a mix, the new C++ and 
 
 ## Against the release
 
-462d7ae7 took turns with 7cc21189 on an idle 32-core machine. [The manual](../docs/performance.md#one-machine) has the command.
+462d7ae7 took turns with 7cc21189 on an idle 32-core machine. [The page of older figures](runs/figures-to-02a30da1.md#one-machine) has the command.
 
 | Load | 7cc21189, answers for each core | Its worst p99, ms | 462d7ae7 over it, in each pair | Goal |
 |---|---|---|---|---|
