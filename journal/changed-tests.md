@@ -838,3 +838,20 @@ In the model, a machine's sickness now ends when it is empty, which helps the fl
 
 Seeds with heat require the director to give one of the hot node's shards to another node within 4 s. The check looked only at each shard's first slot, so it missed a loan of the upper half of a shard that had just split.
 Seed 47003336 made such a loan after 3.2 s. The check now looks at both halves, within the same time.
+
+## From 685fb724 on, read independently
+
+A reader who wrote none of these went through every removed or altered line of a test or checker. None hides a loss or a wrong answer, and no checker gained an allowance.
+
+| Change | Verdict |
+|---|---|
+| The marks of 3302, 7401 and 9900 are gone | As strict. Each test has its old assertions, and more cases. |
+| The mark of 9100 | Its first replacement required the `conflict` that was left, which would have made the bug a rule. That case is now marked, and the bug is listed again. |
+| A creator is told who can make an offer | As strict, with `refusals.test.js` |
+| A failover shows on the cluster page | Stricter. It also requires the failed node's name. |
+| `closed_shards.rs` | Stricter. A shard must now be closed without the second request. |
+| `loans_spare_a_third_of_the_refusals_that_slow_hosts_cause` | Less strict in one case of four, whose limit went from 0.6 to 0.67 to admit a change that costs a little there. It measures a gain in a model, and guards no promise. |
+| `refusals_with_no_delay_or_with_time_to_spare_make_no_lightly_loaded_node_hot` | As strict. It has both old cases, and two more. |
+
+One change is that reader's own, and has had no second reading. The fault harness stopped before any load if a deploy refused one of its 24 generated markets.
+The check of `world.all` refuses 35 of 3,001 such scripts, as it does in 0.3.0, so about one seed in four could not run. The harness now draws such a market anew, and still requires 24.
