@@ -841,7 +841,7 @@ Seed 47003336 made such a loan after 3.2 s. The check now looks at both halves, 
 
 ## From 685fb724 on, read independently
 
-A reader who wrote none of these went through every removed or altered line of a test or checker. None hides a loss or a wrong answer, and no checker gained an allowance.
+A reader who wrote none of these went through every removed or altered line of a test or checker. None hides a loss or a wrong answer.
 
 | Change | Verdict |
 |---|---|
@@ -852,6 +852,9 @@ A reader who wrote none of these went through every removed or altered line of a
 | `closed_shards.rs` | Stricter. A shard must now be closed without the second request. |
 | `loans_spare_a_third_of_the_refusals_that_slow_hosts_cause` | Less strict in one case of four, whose limit went from 0.6 to 0.67 to admit a change that costs a little there. It measures a gain in a model, and guards no promise. |
 | `refusals_with_no_delay_or_with_time_to_spare_make_no_lightly_loaded_node_hot` | As strict. It has both old cases, and two more. |
+| The relief of a hot node | A correction, and no allowance. It requires the same change of the map within the same 4 s, and no longer depends on which half goes. |
+| The clients' final errors; the generated handlers of `reach.rs` | Stricter. They require a narrower error, and draw two more helpers. |
+| `many_scripts_on_distant_machines_are_each_checked_once` | Its pages may take 1,000 ms in place of 600. It came with the change that it tests, and still requires each script once. |
 
 One change is that reader's own, and has had no second reading. The fault harness stopped before any load if a deploy refused one of its 24 generated markets.
 The check of `world.all` refuses 35 of 3,001 such scripts, as it does in 0.3.0, so about one seed in four could not run. The harness now draws such a market anew, and still requires 24.
