@@ -93,6 +93,16 @@ Copying the history costs about 1%, and an increment under `market` about 0.8 s 
 A cluster that was founded with 48 shards took 47 s of CPU in place of 138. So the first part now halves the empty shards until the backup will fit, with the order that `shard split` uses.
 The first version waited for its client to hear of each new map. That takes 5 s, so it made four cuts in its 20 s and gained nothing. It now asks for a round of cuts and connects anew, and 16 shards become 64 in under 3 s.
 
+| A restore of ten million objects and an increment | Time, s | CPU of the busiest part, s | The servers' CPU, s |
+|---|---|---|---|
+| Before, in one part | 98 | 86 | 98 |
+| Before, in four | 49 | 25 | 146 |
+| After, in one | 64, 54 | 62, 52 | 45, 42 |
+| After, in four | 28, 34 | 21, 26 | 54, 52 |
+
+The rows are of different minutes, and a part's own CPU varied by as much as the table shows with no change to its code. So the servers' CPU is the firm gain. Four parts are 2.3 and 1.6 times as fast as one, which misses the goal.
+The parts now bound a restore again. They parse each line three times, and their profile is flat.
+
 **A backup spent up to a third of its time in the kernel,** which cleared huge pages for 16 threads' heaps, 735 MB in all. The threads are now bounded by the cores. With ten million objects that shows no gain in time.
 
 | Ten million objects, with the bounded threads | Time, s | CPU of the busiest process, s | CPU of all, s |
@@ -103,3 +113,5 @@ The first version waited for its client to hear of each new map. That takes 5 s,
 
 Four parts are 2.3, 2.7 and 2.2 times as fast as one, so that goal is still missed on this host. No part waits. The same work takes 1.3 to 1.5 times the CPU when four cores do it, and the busiest part has 10 to 20% more than the mean.
 The host explains much of the first factor: four copies of `zstd` on these cores each took 1.1 to 1.5 times as long as one alone.
+
+Under `market` at 20,000 a second, with an increment every 10 s, three pairs of 15 s gave the servers 19.6% more CPU, 0.9% less and 0.9% less. The p99 was 29 to 30 ms with the archiver, and 27 without. The first pair is not explained.

@@ -36,7 +36,7 @@ const CAUSES = {
  * @param {boolean} stays
  */
 export function failuresCard(signal, id, stays) {
-  const [list, footer, outcome] = [h("ol", { class: "list failures" }), h("div", { class: "row" }), h("output")];
+  const [list, footer, outcome] = [h("ol", { class: "failures" }), h("div", { class: "row" }), h("output")];
   const [all, controls] = [h("span", { class: "row" }), h("fieldset", { class: "stack" }, list, footer)];
   const whole = card("Saved failures", all, controls, outcome);
   whole.hidden = !stays;
