@@ -148,3 +148,36 @@ That change also spares the servers some wake-ups, so these figures cannot be co
 - **0.3.0 grew slower with each round, in every load, which flatters the later ratios.** The cores waited for the host's for 1.5 s in its third round, and for under 0.2 s in every other round. The first pair, where 0.3.0 was at its best, has the lowest ratios of `world`, `town` and the city. The newer build's third round was its worst in `market` and `world`, with a costlier driver.
 
 The city at other rates, its full shape, HTTP and C# were not run again.
+
+## At the peak, at `6167ce6f`
+
+`scripts/measure --search` ran for each build in turn, three times, with steps of 5 s and the same kind of build as above. The newer driver drove both, and 0.3.0 went first in each pair.
+The three searches on four nodes ran at once, on 10 or 12 cores each, and then the two on eight nodes, on 16 each. All shared one disk. **No run had a wrong answer or lost an item.**
+
+| Load and nodes | Build | Highest rate within the limits, in thousands | Answers for each core there | Each pair's ratio | Goal |
+|---|---|---|---|---|---|
+| `market`, 4 | 0.3.0 | 28 / 70 / 73 | 16,975 / 28,936 / 30,732 | | |
+| | `6167ce6f` | 191 / 208 / 227 | 67,865 / 74,013 / 83,747 | 4.00 / 2.56 / 2.73 | 2 |
+| `world`, 4 | 0.3.0 | 85 / 220 / 220 | 45,361 / 75,205 / 79,307 | | |
+| | `6167ce6f` | 251 / 273 / 285 | 91,306 / 93,713 / 92,348 | 2.01 / **1.25** / **1.16** | 1.5 |
+| `town`, 4 | 0.3.0 | 36 / 47 / 47 | 20,445 / 28,149 / 28,889 | | |
+| | `6167ce6f` | 61 / 47 / 94 | 38,293 / 40,615 / 46,155 | 1.87 / **1.44** / 1.60 | 1.6 |
+| `market`, 8 | 0.3.0 | 56 / 64 / 56 | 17,407 / 20,608 / 18,457 | | |
+| | `6167ce6f` | 161 / 237 / 237 | 53,061 / 57,074 / 57,068 | 3.05 / 2.77 / 3.09 | 1.7 |
+| `world`, 8 | 0.3.0 | 297 / 369 / 354 | 57,671 / 62,296 / 67,474 | | |
+| | `6167ce6f` | 403 / 403 / 403 | 84,866 / 85,186 / 82,459 | 1.47 / **1.37** / **1.22** | 1.4 |
+
+- **The first pair flatters the newer build.** During 0.3.0's first run the cores waited 205 s in all for the host's, and under 5 s in every other run.
+- **`world` misses its goal.** The earlier 1.41 came from one search, in which 0.3.0 stopped at 170,000.
+- A part of `market`'s gain is that it keeps the limits at three times the rate, where a beat's fixed cost is spread wider. At 100,000 a second for both, the ratios were 2.15, 1.89 and 1.74.
+- **`town`'s peak is mostly chance.** Its slowest stream, `drill`, has a median of 30 ms and a p99 of 37 to 48 at any rate that holds, so one stall breaks a step. At 140,000 it had no error, a p99 of 65 ms, and 47,867 for each core.
+- At 100,000 purchases a second, four nodes answered 59,158 / 61,569 / 60,101 for each core, and eight answered 36,929 / 37,410 / 38,208.
+
+| Waits of the slowest stream on four nodes, in ms | Goal | Median | p99 |
+|---|---|---|---|
+| `world` at its peak, with nodes 69 / 73 / 77% busy | 25 and 40 | 25 / 25 / **26** | 36 / **45** / **44** |
+| `world` at 200,000, with 92,331 / 94,338 / 94,520 for each core | | 22 / 23 / 23 | 35 / 32 / 32 |
+| The same with `--prefer waits`, with 45,716 / 45,894 / 45,998 | 8 and 20 | 7 / 7 / 6 | 17 / 14 / 16 |
+| `plain-loop` at 300 a second, 40 ms apart, with `--clocks-count-pauses` | 48 | 41 / 41 / 41 | 42 / 42 / 42 |
+
+**The guided build was not measured.** `scripts/build` was tried twice on such machines, and was stopped each time after 23 minutes, in its last build.
