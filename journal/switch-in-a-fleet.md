@@ -84,6 +84,7 @@ So they begin only once the switch's thread is 35% busy, and stop below 15%. A b
 | Tickets stay good when a link's numbers are given afresh | `small_frames_keep_their_routes_while_large_ones_use_up_a_links_numbers` |
 | Tickets stay good under a new shape of the grid | `routes_follow_a_new_shape_before_the_old_links_close` |
 | A courier puts what it could not send behind what the switch has added meanwhile | The test with real threads missed it in one run of two. `what_the_owner_adds_during_a_couriers_send_follows_the_rest_of_that` was written for it. |
+| A node never finds that it lacks a copy | `a_mended_machine_is_ready_only_once_no_shard_has_two_copies_on_another`, and a story of zones |
 
 ## What grows with the fleet at a node
 
