@@ -63,7 +63,9 @@ impl Draft<'_> {
             let members = &self.map.shards[*at].members;
             self.is_steady(*at) && members[0] == owner.id && survey.others(*at).count() == members.len() - 1
         };
-        let is_small = owner.cpu < survey.cpu_floor() / 2 && owner.bytes < survey.resources.split_bytes / 2;
+        // The count of CPU can be a sixth of the real time.
+        let least_cpu = survey.cpu_floor() / if owner.busy > SECOND / 3 { 8 } else { 2 };
+        let is_small = owner.cpu < least_cpu && owner.bytes < survey.resources.split_bytes / 2;
         if is_small || !owner.shards.iter().all(is_in_place) {
             return;
         }

@@ -7,7 +7,7 @@ use super::{settled, sibling};
 use crate::directory::{Planner, Resources, ShardCost};
 use crate::load::meter::CpuMeter;
 use crate::{Effort, Report, Strain};
-use lanternfall_model::{MS, Micros, NodeId, NodeInfo, SECOND, ShardMap};
+use lanternfall_model::{MS, Micros, NodeId, NodeInfo, SECOND, Set, ShardMap};
 
 const TICK: Micros = 250 * MS;
 /// The counted microseconds a second that fill a node whose host withholds nothing.
@@ -250,6 +250,16 @@ fn no_shard_is_lent_to_a_thread_that_has_no_time_for_it() {
     fleet.nodes[1].backlog = CAPACITY * SICK_SPEED * PATIENCE;
     let outcome = fleet.run(30);
     assert_eq!((outcome.handovers, fleet.map.version), (0, 1));
+}
+
+#[test]
+fn heirs_are_dealt_again_where_little_counted_cpu_keeps_a_thread_busy() {
+    let mut fleet = Fleet::new(8, 1, 4, 0.25, 1);
+    (0..8).for_each(|machine| fleet.slow_down(machine, 0.5, 60 * SECOND));
+    fleet.map.shards.iter_mut().filter(|it| it.members[0] == 1).for_each(|it| it.members.sort_unstable());
+    assert_eq!(fleet.run(20).handovers, 0);
+    let heirs = Set::from_iter(fleet.map.shards.iter().filter(|it| it.members[0] == 1).map(|it| it.members[1]));
+    assert_eq!(heirs.len(), 3);
 }
 
 #[test]
