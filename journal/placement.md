@@ -93,6 +93,27 @@ These are single runs of commit b86b2171, in a quick build on a 32-core machine,
 An earlier fill got `limit` at 24.5%, while one node had a third of the others' memory in use, and it gave up after twelve refusals. Why that node had less was not found.
 Some probes of the failover that followed got no success in 15 s. They added a field to a full creator's objects, which probably explains that, but their errors were not kept.
 
+### The goals, on `8781c8b4`
+
+These are single runs of a quick build, with logs in memory. The crowd, the failovers and the restart had eight cores to themselves. The other real runs had three cores of a host whose load was about 80.
+
+| Case | Goal | Result |
+|---|---|---|
+| Three hot regions in one shard, at 7,774 a second | No refusal after 15 s | 6,308 were refused, and none in the second 15 s |
+| 6,910 ticks a second in one node's shards | The same | All ran, from 15 s after they were made |
+| A crowd that moves every 70 s, at 7,686 a second | Under 2% refused | None. On the three shared cores, **17%** were. |
+| Forty regions of one shard grow | No `limit` | All 282 MB were taken, in 23 shards |
+| 200,000 objects of 4 KB in one node's shards | No `limit` | All were taken |
+| Data grows to 30% of all memory, and a node fails | It serves | The story passes, with nodes of 1 MB. The real fill above was not run again. |
+| 200,000 objects of 2 KB that begin in one shard, and a failover | Under 0.6 s | 286, 472 and 406 ms |
+| An even load for an hour | Nothing moves | So in the model. **No real hour has been run.** |
+| One node of four stops at two thirds of the peak | 350 ms, and no failure | No failure, but **316 to 427 ms**. [Eight of fifteen](failover-phases.md#what-makes-a-failover-slow) met the goal. |
+| A rolling restart at 70% of the peak | No failure | None, and a longest wait of 135 ms |
+| Bugs 2006 and 4003 | Their tests pass where a cure exists | They pass after a cut, and after a pause with a generation counter. With no counter they stay marked. |
+| 2,000 nodes with skewed regions, in the model | 1.3 times the mean | 1.26 |
+
+An heir in the story of a full cluster came to hold 63% of its memory, where the story allows 62. The deal had counted only the shards' data, so it now leaves a tenth for their kinds and sessions.
+
 ## What a plan costs
 
 For 2,000 nodes there is at most one plan a second, and it takes 12 to 26 ms in a debug build on a busy host.

@@ -82,10 +82,13 @@ In the second case the machine became sick 1 to 1.7 s after the fault. By then i
 
 A node could call itself sick as soon as it does much less work than it lately did with ease. That was not built. It would gain about half a second here, and it cannot know whether its heirs have room.
 
-## What is left
+## Slight delays
 
 On 484 one-core machines, `d5e84c5f` handed over 2,300 shards in three calm minutes, with 0.012% errors. The loans that were logged were for delays of 10 to 30 ms, against a usual 4.6. Such a loan hardly pays, and its borrower may later inherit too much.
-A higher floor for mild delays is the obvious cure, and it has not been tried.
+Two changes followed, each with a test that failed without it. Neither has run on such a fleet.
+
+- A machine that refuses nothing lends only if its delay is 10 ms above the usual one. In the test, a machine at 9.5 ms against 3 had caused 21 moves in two minutes.
+- Heirs were not dealt again below an eighth of a core by the count, so borrowed shards kept whatever heir they had. They now are, if the node's thread is busy for a third of the time.
 
 ## Planted mistakes
 

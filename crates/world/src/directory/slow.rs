@@ -23,6 +23,8 @@ use std::cmp::Reverse;
 const MACHINES_MIN: usize = 3;
 /// A delay below this harms no one, however it compares.
 const DELAY_MIN: Micros = 5 * MS;
+/// A machine that refuses nothing lends no shard for less than this above the usual delay, since a handover costs more.
+const EXCESS_DELAY_MIN: Micros = 10 * MS;
 /// When load overtakes the whole cluster, the others' reports of it come within this time.
 const SUSPICION: Micros = 500 * MS;
 /// A handover costs each of its shard's requests far more than a mild delay does, so that must have lasted this long.
@@ -254,7 +256,11 @@ impl Draft<'_> {
         // The wait shrinks over the last third of the way to `LATE`, so that a millisecond does not decide between the two.
         let margin = if is_pressed { 0 } else { (usual + LATE).saturating_sub(strain.delay) };
         let suspicion = (MILD_SUSPICION * 3 * margin / LATE).clamp(SUSPICION, MILD_SUSPICION);
-        if suspected_for < suspicion || lender.is_some_and(|lender| now < lender.stepped_at + STEP_INTERVAL) {
+        let is_slight = !is_pressed && strain.delay < usual + EXCESS_DELAY_MIN;
+        if is_slight
+            || suspected_for < suspicion
+            || lender.is_some_and(|lender| now < lender.stepped_at + STEP_INTERVAL)
+        {
             return;
         }
         let [delay, usual] = [strain.delay, usual].map(|span| span as f64 / MS as f64);

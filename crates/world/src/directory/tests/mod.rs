@@ -359,6 +359,14 @@ fn a_mild_delay_moves_shards_only_if_it_lasts() {
 }
 
 #[test]
+fn a_delay_of_a_few_milliseconds_more_than_usual_moves_nothing() {
+    let mut fleet = Fleet::of(24.0);
+    fleet.capacities[5] = 16.0 / (1.0 - 1.0 / 9.5);
+    fleet.run(120);
+    assert_eq!(fleet.moves, 0);
+}
+
+#[test]
 fn the_worse_a_delay_is_the_sooner_it_moves_shards() {
     let seconds = [20.0, 40.0, 44.0, 60.0].map(|delay_ms: f64| {
         let mut fleet = Fleet::of(24.0);
