@@ -140,6 +140,7 @@ One page for each design decision: the problem, the options with their numbers, 
 - [One store of code for each node](code-store.md), idle creators, and tokens as rows
 - [Cold scripts](cold-scripts.md): warming code and VMs, thin loads, and what a creator costs
 - [The city](city.md): a workload with a real world's shape, what 0.3.0 does with it, and where the time goes
+- [What fills first in the city](city-bottlenecks.md): its refusals, its tail, its profile and its failover, and each cost of the table again
 - [Against 0.3.0](against-0.3.0.md): what the arena, sales and the new watches gain on a quiet machine, and the city
 - [The first fleets of 0.4.0](first-fleets.md), and where their time goes
 - [What the fixes since 0.2.0 cost](cost-of-the-fixes.md)
