@@ -35,7 +35,7 @@ impl Serial {
         Serial::hash(&[], self.0.get())
     }
 
-    /// One serial in 256 is. A tick that has one is logged in full, so a reader of marks has few serials to work out.
+    /// One serial in 256 is. A timer that passes one is logged in full, so a reader of marks has few serials to work out.
     #[inline]
     pub fn is_milestone(self) -> bool {
         self.0.get().is_multiple_of(256)

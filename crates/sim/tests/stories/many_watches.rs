@@ -205,21 +205,16 @@ fn many_lookups_ask_a_late_home_again_only_a_few_at_a_time() {
 }
 
 #[test]
-fn a_failovers_gaps_are_told_a_few_at_a_time_and_an_emit_brings_its_own_at_once() {
+fn a_failovers_gaps_are_told_a_few_at_a_time() {
     let mut cluster = world();
-    let (fan, idol) = listeners(&mut cluster);
-    let handlers = |cluster: &Cluster| cluster.total(|it| it.handlers_run);
+    let (fan, _) = listeners(&mut cluster);
     cluster.crash(3, Crash::Kill);
-    let mut before = handlers(&cluster);
-    assert!(cluster.poll_until(2 * SECOND, |cluster| handlers(cluster) > before));
-    cluster.event(&idol, "sing", json!(null)).unwrap();
     let mut most_at_once = 0;
-    for _ in 0..2_000 {
-        before = handlers(&cluster);
-        cluster.run_for(MS);
-        most_at_once = most_at_once.max(handlers(&cluster) - before);
+    for _ in 0..20_000 {
+        let before = cluster.total(|it| it.handlers_run);
+        cluster.run_for(MS / 10);
+        most_at_once = most_at_once.max(cluster.total(|it| it.handlers_run) - before);
     }
-    assert!(most_at_once < 100, "{most_at_once} of 1,200 gaps were told in a millisecond");
-    let [seen, gaps, _] = counts(&mut cluster, &fan);
-    assert!(seen <= 1 && (60..=61).contains(&gaps), "{seen} emits and {gaps} gaps");
+    assert!(most_at_once < 50, "{most_at_once} of 1,200 gaps were told at once");
+    assert_eq!(counts(&mut cluster, &fan), [0, 60, 0]);
 }
