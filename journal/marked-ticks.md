@@ -24,6 +24,7 @@ A tick takes the mark only in the usual case. It logs its timer as before if:
 - some timer of the shard is due and has not rung, as while a stop is made up.
 
 **Serials.** A tick's [serial](../crates/model/src/serial.rs) is a hash of the last one's, and 100 million hashes would delay a takeover by a second. So one serial in 256 is a *milestone*, whose tick is logged in full.
+That record has since come to [wait for the next entry](city-bottlenecks.md#what-changed), as a mark does.
 A reader then works out 256 hashes for a timer on average, and an idle tick logs about half a byte. Counting serials up from format 9 on was tried first, and [changed keys across a restore](bugs/9300-a-restore-across-the-finish-changes-keys.md).
 Keeping the hashes only for older timers would not have done: a run in an old backup can set a new timer on either side of the finish.
 
