@@ -113,22 +113,52 @@ A field is counted only if nothing looks at its sum and no wait parts the sum fr
 
 ## Measurements
 
-One object, on four nodes with 40 ms between them, eight quiet cores and data folders in memory. Each row is one run of three seconds at 3,000 a second, in a quick build that also had the trial of depth.
-The two writes follow no count here. No row above the last two had an error.
+All are of quick builds near 46a571a3, with data folders in memory, on eight cores that had no other work. The rest of the host was overloaded.
+
+### One busy object
+
+Four nodes have 40 ms between them, and one object gets 3,000 events a second for 15,000 members. Each row is one run of 4 s, and none had an error. The two writes follow no count here.
 
 | Handler | Served a second | Server cores | Median and p99, in ms |
 |---|---|---|---|
-| Two writes | 2,982 | 1.13 | 324 and 436 |
-| Two calls | 2,989 | 1.04 | 367 and 492 |
-| A call, a fresh read and a record | 3,003 | 1.02 | 228 and 350 |
-| A quote and a trade | 2,988 | 1.17 | 272 and 449 |
-| A trade and a write | 2,994 | 0.76 | 279 and 379 |
-| Ten calls in `world.all` | 2,714 | 1.78 | 614 and 721 |
-| A loop of four writes | 2,986 | 1.31 | 598 and 975 |
-| A key check, alone | 3,006 | 0.49 | 86 and 92 |
-| The same, with two writes for one event in 200 | 3,006 | 0.56 | 87 and 92 |
-| Two calls deep | 457, and the rest timed out | 0.92 | |
-| Three calls deep | 1,439, and some timed out | 1.79 | |
+| Two writes | 2,992 | 0.93 | 326 and 447 |
+| Two calls | 3,002 | 1.03 | 369 and 508 |
+| A call, a fresh read and a record | 3,004 | 1.11 | 229 and 373 |
+| A quote and a trade | 3,000 | 1.26 | 272 and 461 |
+| A trade and a write | 2,998 | 0.91 | 281 and 401 |
+| A loop of four writes | 3,006 | 1.30 | 602 and 1,098 |
+| Ten calls in `world.all` | **2,884** | 1.82 | 549 and 909 |
+| A key check, alone | 3,015 | 0.39 | 87 and 91 |
+| The same, with two writes for one event in 200 | 3,012 | 0.57 | 45 and 92 |
+
+**Ten calls in `world.all` miss the goal.** Three more runs of 6 s kept up once, and twice served about 2,400 a second and refused the rest. The object's node is then out of CPU.
+An event costs 935,000 instructions on all nodes, of which about two thirds are on that one, and the profile is flat. The largest parts are a first run that is undone for the survey (115,000), the ten receipts' turns (239,000) and two walks (47,000).
+The next step is to keep the first run through its survey, if nothing that it has used has changed.
+
+An earlier build served calls two deep at 457 a second, and the rest timed out. Such handlers still hold.
+
+### The other goals
+
+| Case | Goal | Result |
+|---|---|---|
+| `world.all` of 1,000 calls, with no delay | 25 µs and 1.5 KB for each | 23.5 µs for each further call, from 10 to 30 events a second. With the idle cluster's CPU it is 30 µs. 714 to 788 bytes. |
+| A script's write or call | 50,000 instructions | **67,831.** [Cheap waits](cheap-waits.md#where-a-write-or-call-still-goes) says where they go, and the profile is flat. |
+| `hot-object` at 5,000 a second and 40 ms, one run of 3 s each | No slower than 0.3.0 | Both serve all. The p99s of `stall`, `count_call`, `price_call_count` and `check_write_record` were 186, 276, 389 and 375 ms, against 182, 279, 360 and 367. Their CPU was 0.86, 1.10, 1.03 and **1.27** times that of 0.3.0. |
+| Overloaded `circles`, three alternating runs on four busy cores | The same, and no more `conflict` | No `conflict`. 821, 810 and 817 answers a second, against 861, 821 and 811. **53, 60 and 52 timeouts,** against 15, 17 and 27. |
+| The busy object's node is killed under a call and a count, with 400 handlers open | No slower | No error. The longest waits were 799 and 815 ms, against 811 and 795. |
+| The same under a loop of four writes at 4,000 a second, with 2,033 and 2,550 open | Each ends once | No wrong answer, but **24 and 7% were refused or timed out,** and waits were still long 5 s later. That rate was not tried without the fault. |
+| 3,000 open | The same | A story shows that each ends once. It was not timed on real processes. |
+
+### Why sharers stay
+
+Reaches were meant to replace sharers, followers and the one-letter walk. With sharing switched off, so that those handlers keep a reach, `hot-object` costs more. These are instructions for an event, on all nodes.
+
+| Handler | As a sharer | With a reach |
+|---|---|---|
+| `price_call_count` | 125,339 | 159,249 |
+| `check_write_record` | 134,373 | 164,350 |
+
+A world that is rolling from 0.3.0 has no reaches until its finish, so it needs the sharers too. They can go once format 8 has gone and a reach costs a fifth less.
 
 ## Depth, which was not merged
 

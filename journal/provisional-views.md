@@ -30,6 +30,7 @@ The last read is a real one, since nothing follows it. A run learns which is las
 | A draft with a wrong view lets those go before it tries again | So each waits for one round trip at most |
 | A draft that may still guess waits for a transfer's verdict without the gate | That wait took 190 to 270 ms, and the view is about to be wrong |
 | A draft keeps the gate for a quarter more than its slowest round trip, and not for twice that | A pause now lasts as long as its slowest fetch. One reader of a paused node kept an event out for 340 ms. |
+| That patience does not double while the draft guesses, and leaves out waits for verdicts | In `far`, a reader that had tried many times kept an event and a push out for about 350 ms when its server was killed |
 | A reader reserves its target when it first meets its object's letters, unless it is a buyer | A `look` that met them twice took 646 ms |
 
 ## What failed

@@ -121,3 +121,44 @@ for changed = 2, 3 do
         expect(sim.wait(audit)[1 + changed], 1)
     end)
 end
+
+test("a reader that has had to wait for many transfers keeps no write out for long once their server is cut off", function()
+    sim.deploy("cell", CELL)
+    sim.deploy(
+        "teller",
+        [[return {
+            give = function() world.trade({ with = "off:purse", give = { coins = 1 } }) end,
+            inc = function(self) self.state.n += 1; return world.now() end,
+            compare = function(self)
+                local n = self.state.n
+                pcall(world.count, "off:purse", "coins", { fresh = true })
+                pcall(world.read, "away:cell", { fresh = true })
+                return n
+            end }]]
+    )
+    for _, id in { "near:teller", "far:teller", "off:purse", "away:cell" } do
+        sim.spawn(id, { script = "teller", state = { n = 0 }, items = { coins = 1000 } })
+    end
+    local longest = 0
+    for cut_at = 10, 50, 2 do
+        sim.slow("off:purse", 80)
+        sim.slow("away:cell", 40)
+        local reader, incs = sim.start("near:teller", "compare"), {}
+        for round = 1, cut_at + 20 do
+            if round == cut_at then
+                sim.cut("off:purse")
+            elseif round < cut_at and round % 6 == 1 then
+                sim.start("far:teller", "give")
+            end
+            incs[sim.start("near:teller", "inc")] = sim.now()
+            sim.advance(25)
+        end
+        for inc, since in incs do
+            longest = math.max(longest, sim.wait(inc) - since)
+        end
+        sim.heal()
+        sim.wait(reader)
+        sim.advance(3000)
+    end
+    assert(longest < 260, `an event has waited for {longest} ms`)
+end)

@@ -17,7 +17,7 @@ use crate::owner::Owner;
 use crate::owner::reading::reads::{ReadAttempt, Reader, part_of};
 use crate::owner::running::handlers::Handler;
 use crate::owner::running::recall::Asked;
-use crate::owner::running::turn::{Actions, TurnHost, Waiting};
+use crate::owner::running::turn::{Actions, Turn, TurnHost, Waiting};
 use crate::replica::Need;
 use lanternfall_script::{Answered, Call, Query, Ticket, TurnEnd};
 
@@ -125,6 +125,13 @@ impl TurnHost<'_> {
     }
 }
 
+impl Turn {
+    #[inline]
+    pub(super) fn may_guess(&self) -> bool {
+        self.recall.provisional.as_ref().is_some_and(|provisional| provisional.end > 0)
+    }
+}
+
 impl Handler {
     fn unconfirmed(&self) -> &[Unconfirmed] {
         self.recall.provisional.as_ref().map_or(&[], |it| &it.views)
@@ -145,7 +152,7 @@ impl Handler {
     #[inline]
     pub(super) fn awaits_verdict_without_gate(&self) -> bool {
         let is_held = |on: &Awaited| matches!(on, Awaited::Read { attempt, .. } if attempt.is_held);
-        self.recall.provisional.as_ref().is_some_and(|provisional| provisional.end > 0)
+        self.may_guess()
             && (self.progress.waits.iter().any(|wait| is_held(&wait.on))
                 || self.provisional_reads().any(|read| read.due_ms.is_some() && is_held(&read.on)))
     }
@@ -237,6 +244,7 @@ impl Owner {
     #[inline]
     pub(super) fn let_go_for_verdict(&mut self, handler: &mut Handler) {
         if handler.awaits_verdict_without_gate() {
+            handler.draft().awaits_verdict = true;
             self.let_go_if_alone(handler);
         }
     }
@@ -249,10 +257,12 @@ impl Owner {
         }
     }
 
-    /// One of a paused draft's deadlines has passed. If it has provisional views, it runs again without them.
+    /// One of a paused draft's deadlines has passed. It guesses no more, and runs again if it has provisional views.
     pub(super) fn give_up_views(&mut self, handler: &mut Handler) {
-        if handler.has_provisional_views() {
+        if handler.may_guess() {
             handler.stop_guessing();
+        }
+        if handler.has_provisional_views() {
             self.wake_all(handler);
         }
     }
