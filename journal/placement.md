@@ -155,6 +155,8 @@ A storm was too short for a move for heat. So seeds now shorten the director's w
 
 Seeds 9210001 to 9210460 then kept every promise, with plans made away from the core. They had 23 splits and 4 moves for heat, 123 splits and 23 moves for size, and 114 faults in splits.
 
+On `8781c8b4` and `8e6b8bd5`, 792 new seeds whose number can draw crowds kept every promise. Only the stormy ones among them have crowds. **The goal of 20,000 is missed.**
+
 | Planted mistake | Found by |
 |---|---|
 | No floor under which a node's CPU is harmless | The checker `placement`, in seed 7 |
