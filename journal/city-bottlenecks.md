@@ -84,13 +84,16 @@ The heir that gets two shards was still full for most of a second in the slower 
 
 | | `frozen` | `frozen` on 0.3.0 | The full shape |
 |---|---|---|---|
-| Answers a second for each core | 12,446 / 10,350 | 5,736 | 9,141 |
-| Errors, % | 0 / 0.49 | 46 | 6.2 |
-| Median, ms | 16 / 28 | 199 | 42 |
-| p99 of `read`, ms | 22 / 208 | - | - |
-| p99 of `call`, ms | 72 / 455 | - | - |
-| p99 of `two-calls`, ms | 150 / 782 | - | - |
-| p99 of `two-deep`, ms | 406 / - | - | - |
+| Answers a second for each core | 12,446 / 10,350 / 10,795 | 5,736 / 4,676 / 5,520 | 9,141 / 8,222 / 8,628 |
+| Errors, % | 0 / 0.49 / 2.4 | 46 / 58 / 43 | 6.2 / 10 / 8 |
+| Median, ms | 16 / 28 / 39 | 199 / - / 181 | 42 / 54 / 44 |
+| p99 of `read`, ms | 22 / 208 / - | - / - / - | - / - / - |
+| p99 of `call`, ms | 72 / 455 / - | - / - / - | - / - / - |
+| p99 of `two-calls`, ms | 150 / 782 / - | - / - / - | - / - / - |
+| p99 of `two-deep`, ms | 406 / - / - | - / - / - | - / - / - |
+
+A dash means that too many requests failed for that figure. The ratios are **2.17, 2.21 and 1.96, which miss 3.** 0.3.0 was far past its limit and lent shards in each run, which flatters them.
+Only the first run of `frozen` had no error, and none kept every limit on waits. The full shape refused 28 and 29% at `685fb724`, and still refuses 6 to 10%.
 
 The full shape sent 840 MB between machines in its first run, and `frozen` 390. The difference is probably snapshots, which hold the scripts and which all shards make at about the same time after a fill.
 Near saturation, that and the director's loans for heat caused the refusals that were not at guilds. Neither was mended.
