@@ -299,7 +299,7 @@ fn a_node_starts_again_when_its_hypervisor_counts_another_generation() {
     cluster.set_variable(2, "LANTERNFALL_VMCLOCK", &path);
     cluster.restart(2);
     let status = lanternfall().args(["status", "--cluster"]).arg(cluster.path()).output().unwrap().stdout;
-    assert!(String::from_utf8(status).unwrap().contains("1 of 4 running nodes can read a hypervisor's generation"));
+    assert!(String::from_utf8(status).unwrap().contains("nodes with no generation counter: 3."));
 
     let starts = || cluster.log(2).matches("started node=2").count();
     write(marker_at, 1);

@@ -588,7 +588,7 @@ for title, close in { ["one turn"] = "world.now();", ["a reach"] = 'pay("c1:cell
         start("close")
         sim.advance(200)
         sim.send("db:hall", "claim")
-        assert(not sim.get("hall:it").state.refunded)
+        assert(not sim.get("hall:it").state.refunded, "it has refunded")
     end)
 end
 
@@ -633,9 +633,9 @@ test("a client's later event passes its earlier one that waits for an overdue le
     start("draw", "db:cell")
     local since = sim.now()
     sim.wait(start("other"))
-    assert(sim.now() - since < 100)
+    assert(sim.now() - since < 100, "the other event has waited")
     sim.wait(start("draw", cell(1)))
-    assert(sim.now() - since < 600)
+    assert(sim.now() - since < 600, "the draw has waited too long")
 end)
 
 test("a long wait for rivals costs a first letter none of its time", function()

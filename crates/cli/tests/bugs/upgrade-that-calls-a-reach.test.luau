@@ -83,7 +83,7 @@ end)
 
 test("its caller overwrites the call back's change no more than a holder does", function()
     local ok, error = pcall(sim.wait, deploy_during({ "rival", "overwrite" })[2])
-    assert(not ok and error.code == "conflict")
+    assert(not ok and error.code == "conflict", "the overwrite is not refused")
     expect(sim.get("hall:it").state.count, 1)
 end)
 

@@ -106,7 +106,7 @@ test("a reader ends though all that it reads keeps changing", function()
         end
         sim.advance(30)
     end
-    assert(sim.wait(audit)[1] < 90)
+    assert(sim.wait(audit)[1] < 90, "the audit has not ended beside the writes")
 end)
 
 for changed = 2, 3 do
