@@ -211,6 +211,42 @@ The build was `d5e84c5f`, as a `quick` build, with five million objects, `--one-
 A hundred machines carried the share with 0.3% errors, before the cheaper switch, the longer beat and the changes to loans. Only the whole fleet shows a grid of fourteen by fourteen, and how bad the worst of 192 hosts is.
 This takes 192 servers and 64 drivers, with a profile-guided build. After a calm minute with the concert, four machines that were drawn at random lose power.
 
+**It does not fit. The world answers 15.6 million of its 20, where it answered 8.7.** Part of that gain is the shape of the load and the kind of build.
+The build was `8e6b8bd5`, guided and with thin link-time optimisation. Three machines could not be reached, which left 190 servers with 1,140 nodes and 3,420 shards, and 63 drivers with `--one-client`.
+Each row is one run, in this order and on one world of 20 million objects. No answer was wrong, the concert's included, and every item was accounted for.
+
+| Offered a second | Timed for | Answered | Errors | Median; a purchase's, ms | Server µs an event, and the switches' part | Replicas' hits | Bare round trip: p50, p99 |
+|---|---|---|---|---|---|---|---|
+| 20 million, with the concert | 60 s | 15.6 million, with 156,000 purchases | **22%** | 239; 492 | 38, 7.4 | 85% | 17, 154 ms |
+| 14 million, while four machines are gone for 22 s | 50 s | 13.7 million | **1.9%** | 131; 274 | 37, 7.9 | 92% | 30, 105 ms among the drivers |
+| 20 million | 15 s | 15.2 million | **24%** | 165; 332 | 35, 7.5 | 91% | 24, 81 ms among the drivers |
+
+The fleet cost 471 core-hours. A first try took 174 of those and ran nothing: the kit had not reached two machines, and the others waited two minutes for them. **Check that every machine has the kit before a run.**
+
+| In the first run, for a machine of eight cores | Half of the machines | 90% of them | The last | On 100 machines, half |
+|---|---|---|---|---|
+| The nodes' cores | 2.5 | 3.0 | 3.5 | 2.3, for a quarter more events |
+| The switch's thread runs; stands in line | 50%; 25% | 56%; 35% | 71%; 42% | 56%; 20% |
+| The busiest node runs; stands in line | 47%; 27% | 57%; 32% | 66%; 34% | 47%; 21% |
+| The kernel's cores, mostly for the tunnel | 2.1 | 2.3 | 3.0 | 2.0 |
+| Cores that the host withheld | 0.6 | 2.2 | 4.8 | 0.4 |
+
+- **No thread of ours was full on the usual machine. The delays filled first.** A bare round trip took 17 ms where it took 6, with a p99 of 154. Shards hold their clients back once work waits about 50 ms, and 92% of the errors were such refusals, made in the clients.
+  Late watermarks also made replicas too old, so a sixth of the reads became fetches.
+- **The same work cost half as much again as on 100 machines,** in spite of the guided build and the cheaper switch. Bundles explain little of that: 0.9 were sent and 1.1 forwarded for each event, against 0.5 and 0.6.
+  A profile of one machine is flat, with copies first at 6% of its busy time. The likely cause is that 256 machines share their hosts' caches and tunnels with each other, but that was not shown.
+- **The loss of power missed its goals.** In the seconds before it, 40,000 to 100,000 requests a second failed. Afterwards 300,000 to 500,000 did, until the machines were back, and most of those needed none of them. The longest wait was 3.1 s.
+  Nearly half were timeouts, where the fleet of 100 had almost none. [A late machine is now excused 250 ms](slow-machines.md) before it throttles, and that may be why. No fleet has run that change by itself.
+- The concert's moves reached its clients in 350 ms at the median, and 782 at p99.
+
+What is left to try needs a fleet for each step. A node could bear a steady delay that is not its own for longer, and a replica's bound could allow for it. The changes to loans and the longer beat could each be run alone. Hosts that withhold nothing would show whether the code or the pool is the limit.
+
 ## 12. Does the city hold on larger machines, and through a roll?
 
 Four cores left the city's nodes little room, and 0.3.0 none. This takes 32 servers of eight cores with four nodes, and repeats question 8 with that build.
+
+The full city had 320,000 events a second on 6.4 million objects, for 30 s after a minute's warm-up. No answer was wrong.
+
+- **Of its 9.6 million requests, 1.2% failed, and all but ten of those were calls two deep** at popular guilds. That is three fifths of that stream. Only [calls that overlap at depth](building-reaches.md) would mend it.
+- The median was 43 ms and a purchase's 90. The other streams' p99 was 93 to 504 ms, beside bare round trips of 6 ms with a p99 of 27.
+- An event took 170 µs, since each node had half as much to do in each beat. The busiest node's thread ran for 36% of the time on the median machine.
