@@ -122,7 +122,8 @@ for changed = 2, 3 do
     end)
 end
 
-test("a reader that has had to wait for many transfers keeps no write out for long once their server is cut off", function()
+-- Transfers keep changing what a reader counts, until their server is cut off. Returns the longest wait of another event.
+local function longest_wait_beside_a_cut(first_cut: number, last_cut: number, step: number, rounds_per_gift: number): number
     sim.deploy("cell", CELL)
     sim.deploy(
         "teller",
@@ -140,14 +141,14 @@ test("a reader that has had to wait for many transfers keeps no write out for lo
         sim.spawn(id, { script = "teller", state = { n = 0 }, items = { coins = 1000 } })
     end
     local longest = 0
-    for cut_at = 10, 50, 2 do
+    for cut_at = first_cut, last_cut, step do
         sim.slow("off:purse", 80)
         sim.slow("away:cell", 40)
         local reader, incs = sim.start("near:teller", "compare"), {}
         for round = 1, cut_at + 20 do
             if round == cut_at then
                 sim.cut("off:purse")
-            elseif round < cut_at and round % 6 == 1 then
+            elseif round < cut_at and round % rounds_per_gift == 1 then
                 sim.start("far:teller", "give")
             end
             incs[sim.start("near:teller", "inc")] = sim.now()
@@ -160,5 +161,15 @@ test("a reader that has had to wait for many transfers keeps no write out for lo
         sim.wait(reader)
         sim.advance(3000)
     end
+    return longest
+end
+
+test("a reader that has waited for many transfers keeps no event out for long once their server is cut off", function()
+    local longest = longest_wait_beside_a_cut(10, 50, 2, 6)
     assert(longest < 260, `an event has waited for {longest} ms`)
+end)
+
+test("nor does one that has given up guessing", function()
+    local longest = longest_wait_beside_a_cut(50, 76, 2, 6)
+    assert(longest < 500, `an event has waited for {longest} ms`)
 end)

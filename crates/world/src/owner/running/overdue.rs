@@ -45,6 +45,7 @@ impl Owner {
         self.running.handlers.overdue.extend(awaited_shards(handler, cx));
         self.let_go_if_alone(handler);
         self.give_up_views(handler);
+        handler.draft().lost_patiences = handler.draft().lost_patiences.saturating_add(1);
     }
 
     /// For an answer that no wait names: a refusal, or the fetch of a provisional view.
