@@ -30,7 +30,7 @@ The last read is a real one, since nothing follows it. A run learns which is las
 | A draft with a wrong view lets those go before it tries again | So each waits for one round trip at most |
 | A draft that may still guess waits for a transfer's verdict without the gate | That wait took 190 to 270 ms, and the view is about to be wrong |
 | A draft keeps the gate for a quarter more than its slowest round trip, and not for twice that | A pause now lasts as long as its slowest fetch. One reader of a paused node kept an event out for 340 ms. |
-| That patience does not double while the draft guesses, and leaves out waits for verdicts | In `far`, a reader that had tried many times kept an event and a push out for about 350 ms when its server was killed |
+| For a draft that guesses, that patience doubles only when it has run out, and leaves out waits for verdicts | It had doubled with each setback, and guessing makes many. A reader of a server that was then cut off kept events out for up to 1.6 s. It is now 387 ms in that case, where 0.3.0 has 187. |
 | A reader reserves its target when it first meets its object's letters, unless it is a buyer | A `look` that met them twice took 646 ms |
 
 ## What failed
@@ -55,6 +55,28 @@ Five real nodes with 40 ms between them, in quick builds on a busy host. A drive
 Going back to one read after another is bad for everyone, so it comes late.
 
 Seeds 1 to 200 have about 490 runs whose views are confirmed, and 220 with a wrong view.
+
+## The history check
+
+**`far` has not passed.** Each run had 10,000 to 13,000 bystanders, and every check but the two of bystanders held. All but the first had `--faults kill`. Seeds 41006 and 41007 ran on four busy cores, and the rest on eight quiet ones.
+
+| Seed | Build | Errors | Slow bystanders |
+|---|---|---|---|
+| 41001 | The first | 0 | An event, a `look` and a `compare` |
+| 41002 | Near 8e6b8bd5 | 0 | A `compare` |
+| 41003 | Near 46a571a3 | 1 | An event, and two `look`s |
+| 41004 | Near b02eee1f | 0 | A `look` and a `compare` |
+| 41005 | The same | 0 | A write, and two `look`s |
+| 41006 | The same | 0 | Four, of which at least three were `compare`s |
+| 41007 | The same | 10 | Ten. A reader of the paused node kept the gate for over a second, which led to d816023b. |
+| 41008 | Between that and d816023b | 0 | A `look` |
+| 41009 | The same | 0 | Two `compare`s |
+
+A bystander may take 200 ms longer than the slowest calm request of its kind. Two kinds have long tails with no fault, and the two calm seconds seldom show those.
+
+- **A fresh `compare`** waits 190 to 270 ms for each transfer that it meets, and tries again. Drawing from the runs above, the check would name one in 29% of runs, and in 23% for 685fb724. It did in five of these nine.
+- **A `look`** took 550 to 650 ms in five runs. The two that were traced had a bound of 20 ms, which cannot be met and takes four round trips to raise `stale`. In one, its own object's push came in between.
+  From the code, it then waits for that and begins its four again, since `forget_open_reads` drops its count. Keeping the count is the next step.
 
 ## Planted mistakes
 

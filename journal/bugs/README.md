@@ -524,7 +524,7 @@ Up to 94 they are the bugs of 62b93f0, ranked within their kinds. Those from 100
 | [3300](3300-a-loop-of-retries-holds-its-object.md) | A loop of retries held its object, though it used nothing of it | Fixed |
 | [3702](3702-a-cause-outlives-its-handler.md) | An error's cause passed to later handlers | Fixed |
 | [3301](3301-a-count-waits-for-its-own-waiters-vote.md) | A holder's count waited for the vote of a handler that waited for it | Fixed |
-| [3302](3302-a-reader-has-a-write-time-out.md) | A reader that changes nothing could have a write time out | Fixed |
+| [3302](3302-a-reader-has-a-write-time-out.md) | A reader that changes nothing could have a write time out | Partly fixed |
 | [3303](3303-a-reader-holds-for-a-failed-target.md) | A handler that waited behind letters to a failed shard kept others out | Fixed |
 | [3502](3502-a-balancers-copy-applies-a-refused-change.md) | A balancer's copy applied a change that its client had called refused | Fixed |
 | [3503](3503-an-ended-watch-counts-as-retried.md) | `failed --retry` counted the run of a watch that had ended | Fixed |

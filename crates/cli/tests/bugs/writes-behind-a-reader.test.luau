@@ -1,5 +1,7 @@
 -- A handler reads its own busy object, and then makes several fresh reads.
 
+local known_bug = require("./known_bug")
+
 local CELL = [[return {
     compare = function(self)
         local n = self.state.n
@@ -173,3 +175,20 @@ test("nor does one that has given up guessing", function()
     local longest = longest_wait_beside_a_cut(50, 76, 2, 6)
     assert(longest < 500, `an event has waited for {longest} ms`)
 end)
+
+test("nor does a reader whose targets never stop changing have a write time out", known_bug(3302, "it timed out", function()
+    open()
+    sim.start("near:cell", "audit", { args = { FAR[1], FAR[2], FAR[3], FAR[4], table.unpack(FAR) } })
+    local pushes = {}
+    for round = 1, 100 do
+        for _, id in { "near:cell", table.unpack(FAR) } do
+            sim.start(id, "inc")
+        end
+        sim.spawn(`near:agent{round}`, { script = "cell", state = { n = 0 } })
+        table.insert(pushes, sim.start(`near:agent{round}`, "push"))
+        sim.advance(30)
+    end
+    for _, push in pushes do
+        assert(sim.wait(push), "it timed out")
+    end
+end))
