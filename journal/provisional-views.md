@@ -58,7 +58,7 @@ Seeds 1 to 200 have about 490 runs whose views are confirmed, and 220 with a wro
 
 ## The history check
 
-**`far` has not passed.** Each run had 10,000 to 13,000 bystanders, and every check but the two of bystanders held. All but the first had `--faults kill`. Seeds 41006 and 41007 ran on four busy cores, and the rest on eight quiet ones.
+**`far` has not passed.** Each run had about 10,000 to 13,000 bystanders, and every check but the two of bystanders held. All but the first had `--faults kill`. Seeds 41006, 41007 and 41010 ran on four busy cores, and the rest on eight quiet ones.
 
 | Seed | Build | Errors | Slow bystanders |
 |---|---|---|---|
@@ -71,11 +71,12 @@ Seeds 1 to 200 have about 490 runs whose views are confirmed, and 220 with a wro
 | 41007 | The same | 10 | Ten. A reader of the paused node kept the gate for over a second, which led to d816023b. |
 | 41008 | Between that and d816023b | 0 | A `look` |
 | 41009 | The same | 0 | Two `compare`s |
+| 41010 | d816023b | 0 | Three `look`s |
 
 A bystander may take 200 ms longer than the slowest calm request of its kind. Two kinds have long tails with no fault, and the two calm seconds seldom show those.
 
-- **A fresh `compare`** waits 190 to 270 ms for each transfer that it meets, and tries again. Drawing from the runs above, the check would name one in 29% of runs, and in 23% for 685fb724. It did in five of these nine.
-- **A `look`** took 550 to 650 ms in five runs. The two that were traced had a bound of 20 ms, which cannot be met and takes four round trips to raise `stale`. In one, its own object's push came in between.
+- **A fresh `compare`** waits 190 to 270 ms for each transfer that it meets, and tries again. Drawing from the runs above, the check would name one in 29% of runs, and in 23% for 685fb724. It did in five of these ten.
+- **A `look`** took 550 to 700 ms in six runs. The two that were traced had a bound of 20 ms, which cannot be met and takes four round trips to raise `stale`. In one, its own object's push came in between.
   From the code, it then waits for that and begins its four again, since `forget_open_reads` drops its count. Keeping the count is the next step.
 
 ## Planted mistakes
