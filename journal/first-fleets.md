@@ -250,3 +250,9 @@ The full city had 320,000 events a second on 6.4 million objects, for 30 s after
 - **Of its 9.6 million requests, 1.2% failed, and all but ten of those were calls two deep** at popular guilds. That is three fifths of that stream. Only [calls that overlap at depth](building-reaches.md) would mend it.
 - The median was 43 ms and a purchase's 90. The other streams' p99 was 93 to 504 ms, beside bare round trips of 6 ms with a p99 of 27.
 - An event took 170 µs, since each node had half as much to do in each beat. The busiest node's thread ran for 36% of the time on the median machine.
+
+The frozen city then began on 0.3.0 at the same rate, and a machine came back as the new build every 4 s. The fleet cost 53 core-hours in all.
+
+- **No answer was wrong, every item was accounted for, and the finish took 13 s** for 245,000 scripts.
+- **Over the 200 s, 4.8% of the requests failed.** That was about 10% while most machines still ran 0.3.0, which cannot carry this load, and 0.5% after the finish.
+- A machine took up to 30 s to have its shards back, so several were catching up at once. The manual has an operator wait for each, and such a roll was not run here.
