@@ -845,7 +845,7 @@ A reader who wrote none of these went through every removed or altered line of a
 
 | Change | Verdict |
 |---|---|
-| The marks of 3302, 7401 and 9900 are gone | As strict. Each test has its old assertions, and more cases. |
+| The marks of 3302, 7401 and 9900 are gone | As strict. Each test has its old assertions, and more cases. The rest of 3302 has a new marked test. |
 | The mark of 9100 | Its first replacement required the `conflict` that was left, which would have made the bug a rule. That case is now marked, and the bug is listed again. |
 | A creator is told who can make an offer | As strict, with `refusals.test.js` |
 | A failover shows on the cluster page | Stricter. It also requires the failed node's name. |
@@ -853,6 +853,7 @@ A reader who wrote none of these went through every removed or altered line of a
 | `loans_spare_a_third_of_the_refusals_that_slow_hosts_cause` | Less strict in one case of four, whose limit went from 0.6 to 0.67 to admit a change that costs a little there. It measures a gain in a model, and guards no promise. |
 | `refusals_with_no_delay_or_with_time_to_spare_make_no_lightly_loaded_node_hot` | As strict. It has both old cases, and two more. |
 | The relief of a hot node | A correction, and no allowance. It requires the same change of the map within the same 4 s, and no longer depends on which half goes. |
+| `a_failovers_gaps_are_told_a_few_at_a_time` | It came with the change that it tests. It now looks at shorter spans, and no longer tries an emit that brings its own gap. |
 | The clients' final errors; the generated handlers of `reach.rs` | Stricter. They require a narrower error, and draw two more helpers. |
 | `many_scripts_on_distant_machines_are_each_checked_once` | Its pages may take 1,000 ms in place of 600. It came with the change that it tests, and still requires each script once. |
 

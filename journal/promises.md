@@ -185,3 +185,74 @@ The design says that they may not, so each of these is a bug unless its "Against
 | L27 | A list of failures drops its oldest past 1,000 entries, so a saved send can be lost. | limits | P40, P42 | None |
 | L28 | A draw that another object makes for a handler is not seen, so losing rolls can be free. | script-api | P35 | None |
 | L29 | Four founders that are started on empty folders found their shard afresh, even if it has moved. | disk-format | Design 1 | Harness, under `replace-disks-and-boot`, for one disk at a time |
+
+## The last check of 0.4.0
+
+Someone who wrote none of the product ran these on one host of 32 cores, whose load was mostly between 60 and 100. The history check, the harness and the rolls kept their data in memory.
+Today's list is [the history check's](../tests/history/README.md), and [earlier results](runs/promise-checks.md) have a page of their own.
+
+### The history check
+
+All 14 parts ran on bd867d9c with seed 47301, four at a time on six shared cores each. **Eleven passed.** No change was lost or doubled, no answer was wrong, no bystander got an error, and every check caught its doctored record.
+Three parts broke `bystanders-are-not-delayed`, and nothing else.
+
+| Part | Slow | Likely cause |
+|---|---|---|
+| `near` | 41 of 10,532, at up to 817 ms | The host. Forty began within about a second, over 2 s after a kill, while the recorder itself kept stalling. |
+| `rivals-far` | One of 3,048, at 468 ms against 221 | Perhaps the host. It was not traced. |
+| `far` | Three `compare`s of 10,686 requests, at 1.3 to 1.6 s against 0.9 | The product. A fresh `compare` [waits for each transfer that it meets](provisional-views.md), and `far` shows that on quiet cores too. No push timed out. |
+
+Two later commits, b02eee1f and d816023b, changed a draft's patience.
+
+### Seeds
+
+| Commit | New seeds | Failed |
+|---|---|---|
+| 685fb724 | 1,640 | 47001139, which was [bug 10601](bugs/10601-a-follower-keeps-an-old-count.md) |
+| The fixes of 10600 and 10601, up to c8f08a96 | 880 | None |
+| With the switch's and the beat's changes, near c650aae1 | 1,000 | 47003336, a [blind spot of the check](changed-tests.md#the-relief-of-a-hot-node) |
+| 8e6b8bd5 | 240 | None |
+| bd867d9c | 1,920 | None |
+
+Seed 41000037, from another sweep of 685fb724, was [bug 10600](bugs/10600-a-cursor-covers-a-lost-delete.md). That is far short of the 50,000 that were wanted on one commit, which would take about 27 core-hours.
+A profile of 24 seeds offers no shortcut. No function has over 6% of the time, the invariants have 8%, and the checkers under 1%. The rest is the product's own code, the simulated cluster and the allocator.
+
+### Earlier bugs' inputs, on 685fb724
+
+Of 170 small programs that each once showed a bug on real processes, 152 were right as they stood. None of the other 18 shows a regression.
+
+| Inputs | Why they did not pass | Then |
+|---|---|---|
+| `full-sensors-stop-every-backup`, `restored-init-keeps-a-passing-error`, `retried-timer-passes-a-later-one`, `sensor-reports-left-before-entered`, `sensing-anew-enters-twice`, `failover-reverses-a-frames-events`, `late-frame-puts-positions-back`, `sensor-blind-long-after-restart` | A frame now needs `Frame-Time` | Right with that header. The second missed its race once, and was run again. |
+| `offer-lets-ended-stay-change-attachment`, `offer-at-attachment-cannot-be-withdrawn`, `emits-for-stalled-region-stop-bystanders` | A creator may no longer make an attachment | Right when the operator makes it |
+| `feed-numbers-repeat-after-a-restore`, `restore-posts-a-sale-twice` | A cursor that a restore has undone gets `conflict` | That is the cure. No reader of the first skips a sale in silence. |
+| `upgrade-fails-a-paid-handler`, `reworded-error-ends-a-sleeping-handler`, `stored-script-loses-updates` | They need a build of 7cc21189 | Right with one |
+| `upgrade-status-offers-a-way-back-that-is-gone` | The status now offers a way back to 0.3.0 alone | Right from 0.3.0 |
+| `rolling-restart-refuses-requests` | One request was refused, on three busy cores | Right on cores of its own, at twice the rate |
+
+### Releases, and the roll under the city
+
+`cargo test -p lanternfall --test upgrade` opens the folders, backups and suspended handlers of all six releases on real processes. It passed with the quick builds of 685fb724 and bd867d9c.
+
+`scripts/check-rolling` from 0.3.0 passed under the frozen city, with eight nodes, four switches and the driver on eight cores of their own. One machine went back before the finish, and 0.3.0 restored a backup that the newer build had taken. Each row is one run.
+
+| To | Objects | Requests a second | Errors, and wrong answers | p99 and longest, in ms |
+|---|---|---|---|---|
+| 685fb724 | 80,000 | 4,000 | None | 68 and 257 |
+| bd867d9c | 200,000 | 8,000 | None | 199 and 1,417 |
+
+The city's full size is 800,000 objects at 40,000 a second, and was not tried here.
+
+### Attacks
+
+| Aim | Method | Result |
+|---|---|---|
+| The fix of bug 9101 | 18 ways for an avatar's later event to start a handler, each also after a failover, beside 0.3.0 | Six ways overtook the earlier event, which was [bug 10001](bugs/10001-an-avatars-later-event-starts-a-handler-early.md) |
+| The fix of bug 9450 | 40 random runs of timers that are set anew, cancelled and kept waiting, with crashes and deploys | No tick was early, stale or doubled, and none stopped |
+| The gate's changes | 1,250 random sets of handlers, whose overlapping events must give each avatar what they give one at a time | Six differed. In each, a handler's last call read what a later handler had written, which the manual allows. |
+| [Provisional views](provisional-views.md) | 39 runs of readers that fail, spin, send, write or trade if they see an impossible order | None saw one. With the comparison of versions taken out, two did, but seeds 1 to 30 all passed. |
+| Helpers that the walk skips | 21 helpers that do more with some arguments than with others | Each gave what it gives one at a time |
+| Couriers and tickets | The fault harness on 16 machines, all linked and as a grid of 4 by 4 | Every promise that it judged held. With a forwarded route's ticket kept after a bundle had gone another way, 10 of 30 seeds failed. |
+| Closed restores | A backup of 0.3.0, restored by each version's command into the other's cluster | Both worked |
+
+The attacks on handlers and timers ran in `lanternfall test`, which uses the simulator's cluster, and not on real processes.

@@ -688,3 +688,7 @@ To see it on 8d8a50da, `far` ran four more times, with `--rounds 4 --faults kill
 
 `fair-near`, `rivals-near` and `rivals-cuts` ran with seed 99001 on a debug build and a busy host, and gave no wrong answer. `rivals-near` showed [a blind doctor](../changed-tests.md#the-history-check-splits-things-and-one-doctor), which was mended.
 In `fair-near`, 20 placings on the healed cluster were refused, which broke `the-fair-comes-to-rest`. The new load had given each a deadline of 5 ms, and now gives short ones only in the storm.
+
+## bd867d9c
+
+[The last check of 0.4.0](../promises.md#the-last-check-of-040) is with the list of promises.
