@@ -198,7 +198,7 @@ Three parts broke `bystanders-are-not-delayed`, and nothing else.
 
 | Part | Slow | Likely cause |
 |---|---|---|
-| `near` | 41 of 10,532, at up to 817 ms | The host. Forty began within about a second, over 2 s after a kill, while the recorder itself kept stalling. |
+| `near` | 41 of 10,532, at up to 817 ms | The host. Forty began within about a second, over 2 s after a kill, while the recorder itself kept stalling. With the same seed on eight cores of its own, nothing stalled and the part passed. |
 | `rivals-far` | One of 3,048, at 468 ms against 221 | Perhaps the host. It was not traced. |
 | `far` | Three `compare`s of 10,686 requests, at 1.3 to 1.6 s against 0.9 | The product. A fresh `compare` [waits for each transfer that it meets](provisional-views.md), and `far` shows that on quiet cores too. No push timed out. |
 
