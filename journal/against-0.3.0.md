@@ -181,3 +181,50 @@ The three searches on four nodes ran at once, on 10 or 12 cores each, and then t
 | `plain-loop` at 300 a second, 40 ms apart, with `--clocks-count-pauses` | 48 | 41 / 41 / 41 | 42 / 42 / 42 |
 
 **The guided build was not measured.** `scripts/build` was tried twice on such machines, and was stopped each time after 23 minutes, in its last build.
+
+## At the peak, at `bd867d9c`
+
+The method is that of the last section, on another such machine, with four nodes. `arena` was searched beside the city, after the three other searches. It ran only in this comparison. **No run had a wrong answer or lost an item.**
+The cores waited 582 s for the host's in 0.3.0's third run, 37 s in the newer build's second, and under 2 s in the others. Figures in brackets are of 0.3.0's starved searches, and give no ratio.
+
+| Load | Build | Highest rate within the limits, in thousands | Answers for each core there | Each pair's ratio | Goal |
+|---|---|---|---|---|---|
+| `market` | 0.3.0 | 67 / 70 / (5) | 29,721 / 28,175 / (7,644) | | |
+| | `bd867d9c` | 208 / 208 / 208 | 70,597 / 67,095 / 71,188 | 2.38 / 2.38 | 2 |
+| `world` | 0.3.0 | 220 / 193 / (71) | 75,837 / 75,718 / (51,318) | | |
+| | `bd867d9c` | 273 / 273 / 273 | 99,154 / 93,776 / 92,567 | **1.31** / **1.24** | 1.5 |
+| `town` | 0.3.0 | 61 / 47 / (29) | 27,798 / 27,428 / (23,190) | | |
+| | `bd867d9c` | 47 / 23 / 86 | 30,550 / 28,451 / 40,210 | **1.10** / **1.04** | 1.6 |
+| `arena` | 0.3.0 | 64 / 64 / 64 | 27,651 / 25,987 / 31,765 | | |
+| | `bd867d9c` | 94 / 94 / 86 | 34,748 / 34,499 / 34,658 | **1.26** / **1.33** / **1.09** | 1.4 |
+
+- **Only `market` meets its goal.** `town` had 1.44 and 1.60 in the last section, so its search says more about stalls than about cost. At 70,000 a second for both builds, its ratios were 1.13 and 1.09 here, and 1.26 and 1.18 in the last section's two calm pairs.
+- The two newer builds did not take turns, so it is not known whether `town` lost anything between them.
+
+| The city, `frozen`, at 40,000 for 10 s | 0.3.0 | `bd867d9c` |
+|---|---|---|
+| Errors, % | 19 / 15 / 30 | None |
+| Answers for each core | 7,631 / 8,277 / 7,745 | 13,385 / 13,190 / 11,948 |
+| Median, ms | 121 / 73 / 89 | 14.7 / 14.6 / 15.5 |
+| p99 of all requests; of the worst stream, ms | - | 102 / 95 / 116; 313 / 268 / 479 |
+| Streams of 20 past the limit | 20 / 20 / 20 | 6 / 4 / 6 |
+
+| Waits of the slowest stream, in ms | Goal | Median | p99 |
+|---|---|---|---|
+| `world` at its peak, with nodes 69 / 73 / 74% busy | 25 and 40 | 25 / 25 / 25 | **41** / **41** / **42** |
+| `world` at 200,000 with `--prefer waits`, with 46,078 / 46,400 / 45,893 for each core | 8 and 20 | 7 / **9** / **9** | 16 / 19 / **22** |
+| `plain-loop`, as above | 48 | 41 / 41 / 41 | 42 / 42 / 42 |
+
+The runs over HTTP and `harness outage --nodes 4 --objects 1000000 --peak 230000 --rounds 1` ended each of the newer build's rounds, side by side on 16 cores each. [The manual](../docs/performance.md#when-a-node-fails) has their figures.
+In the second round, the harness stopped because it found no owner for one of its objects, and `wrk`'s run gave no result. That is the round that waited for the host, but the cause was not traced.
+
+## Beside other systems
+
+A `quick` build of `685fb724` took turns with TigerBeetle 0.17.9, built from its sources, on eight cores of a Xeon whose other cores were overloaded. Each ran for 8 s.
+
+| Purchases | A second | For each core | p99, ms |
+|---|---|---|---|
+| `market` on four nodes | 130,000 in each | 54,266 / 53,248 / 60,643 | 40 / **50.2** / **283** |
+| TigerBeetle, in batches of 4,000 | 85,000 / 68,500 / 69,500 | 40,915 / 33,212 / 36,057 | 66 / 69 / 86 |
+
+SpacetimeDB 2.10.1 was not measured. Its JavaScript engine could not be had, and our build without that engine did not start. So the guided package has still not met either system on a quiet host.
