@@ -42,7 +42,7 @@ Each machine had six nodes, and the world had 6.7 million objects. Each row is o
 
 | Build | Events a second for each machine | Refused or timed out | Never sent by a driver | Handovers | Bare round trip: p50, p99 |
 |---|---|---|---|---|---|
-| `f5377c3e`, guided, with shards placed by count | 100,000 | 4.5% | 0.9% | 254 | 9, 179 ms |
+| `f5377c3e`, whose commit was not kept: guided, with shards placed by count | 100,000 | 4.5% | 0.9% | 254 | 9, 179 ms |
 | | 139,000 | 7.4% | | 223 | 8, 91 ms |
 | `b86b2171`, release, with shards placed by cost | 60,000 | None | | 76 | 4, 27 ms |
 | | 100,000 | 0.26% | | 46 | 5, 40 ms |

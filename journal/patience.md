@@ -27,7 +27,7 @@ Two clusters ran side by side, each as six machines on two cores of a busy host,
 
 On three cores, neither build had an error at 90,000 or 135,000. The changes were not timed one by one.
 
-On separate machines, 51c71061 then had 0, 0 and 2,200 errors in three rolling restarts of 16 at 280,000 a second. On 64 at 20,000 each it had 7,410, 15,426 and 842, where the build before it had 47,243, 132,656 and 31,747.
+On separate machines, a trial build (51c71061, whose commit was not kept) then had 0, 0 and 2,200 errors in three rolling restarts of 16 at 280,000 a second. On 64 at 20,000 each it had 7,410, 15,426 and 842, where the build before it had 47,243, 132,656 and 31,747.
 Nearly all that remain there are from a few machines whose waits passed a second before they had lent enough.
 
 ## The price

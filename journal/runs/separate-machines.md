@@ -108,7 +108,7 @@ The 64 cores of the drivers were also too few, and fell 2 s behind.
 
 Does the rolling restart of 16 machines now fail no request at 280,000 events a second? Do 64 serve 20,000 a second each with under 0.1% errors? One host has neither their slow handovers nor their hosts' bad moments.
 
-They cost 8 core-hours, on 51c71061. **The restart failed nothing on two fleets of three.** On the third, clients refused 2,200 of 34 million requests, in two single seconds. The longest waits were 1,036, 721 and 975 ms.
+They cost 8 core-hours, on 51c71061, a trial whose commit was not kept. **The restart failed nothing on two fleets of three.** On the third, clients refused 2,200 of 34 million requests, in two single seconds. The longest waits were 1,036, 721 and 975 ms.
 **The 64 machines** refused 0.10, 0.20 and 0.01%, and ffb4cc93 in turn with them 0.62, 1.7 and 0.41%. Takeovers fell from about 30 to about 7. The worst p99 was 465, 672 and 457 ms, since requests now wait where they were refused.
 
 ## The test bed
