@@ -857,5 +857,7 @@ A reader who wrote none of these went through every removed or altered line of a
 | The clients' final errors; the generated handlers of `reach.rs` | Stricter. They require a narrower error, and draw two more helpers. |
 | `many_scripts_on_distant_machines_are_each_checked_once` | Its pages may take 1,000 ms in place of 600. It came with the change that it tests, and still requires each script once. |
 
-One change is that reader's own, and has had no second reading. The fault harness stopped before any load if a deploy refused one of its 24 generated markets.
+One change is that reader's own. Another reader found it as strict, since it passes over only that one refusal. The fault harness stopped before any load if a deploy refused one of its 24 generated markets.
 The check of `world.all` refuses 35 of 3,001 such scripts, as it does in 0.3.0, so about one seed in four could not run. The harness now draws such a market anew, and still requires 24.
+
+One more change has had no second reading. A test of the generation counter looks for the new words of `status`, which count three nodes without a counter where they counted one of four with it.
