@@ -860,4 +860,5 @@ A reader who wrote none of these went through every removed or altered line of a
 One change is that reader's own. Another reader found it as strict, since it passes over only that one refusal. The fault harness stopped before any load if a deploy refused one of its 24 generated markets.
 The check of `world.all` refuses 35 of 3,001 such scripts, as it does in 0.3.0, so about one seed in four could not run. The harness now draws such a market anew, and still requires 24.
 
-One more change has had no second reading. A test of the generation counter looks for the new words of `status`, which count three nodes without a counter where they counted one of four with it.
+A test of the generation counter looks for the new words of `status`, which count three nodes without a counter where they counted one of four with it.
+A second reader found that very slightly less strict, since it would also pass if the fourth node were down.

@@ -256,3 +256,7 @@ The city's full size is 800,000 objects at 40,000 a second, and was not tried he
 | Closed restores | A backup of 0.3.0, restored by each version's command into the other's cluster | Both worked |
 
 The attacks on handlers and timers ran in `lanternfall test`, which uses the simulator's cluster, and not on real processes.
+
+### Seeds on b2565f92
+
+Of 4,860 new seeds, two failed, and both fail on 685fb724 too. Seed 48002712 was a wrong answer, [bug 10700](bugs/10700-a-paused-reach-keeps-an-old-offer.md), which is fixed. Seed 48002014 seems to be [bug 2004](bugs/2004-no-owner-under-long-stalls.md).

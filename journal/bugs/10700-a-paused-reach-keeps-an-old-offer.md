@@ -8,6 +8,8 @@ In the same way, a later handler that took the time before its trade could get a
 **Cause.** A turn is judged against older [reaches](../reaches.md) when it ends, and a trade only pauses it. So the second handler ran up to its trade while the first could still use the offers.
 When its vote came, the first had ended, and nothing clashed any more. A paused turn was then run again only if its fields, stores or items had changed. That is enough for a holder, whose rivals are kept out.
 
-**Fix.** A paused turn of a handler with a reach runs again after any other turn at its object, as a draft does. It keeps its vote, so it does not wait again.
+**Fix.** A turn that pauses while an older reach clashes with its own runs again after any other turn at its object, as a draft does. That ends when the older ones have.
 
-**Test.** `a-reach-pauses-at-its-trade.test.luau`. Its four cases pass on 0.3.0, and failed before the fix.
+**A first fix,** 03dea3d6, ran every reach's paused turn again. An independent reader found that a trade whose terms follow the time then waited for as long as its object was busy.
+
+**Test.** `a-reach-pauses-at-its-trade.test.luau`. Its first four cases pass on 0.3.0, and failed before either fix. The fifth failed with the first fix.

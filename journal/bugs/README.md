@@ -642,5 +642,6 @@ Up to 94 they are the bugs of 62b93f0, ranked within their kinds. Those from 100
 | [10601](10601-a-follower-keeps-an-old-count.md) | A follower kept an old count of items after an upgrade's finish | Fixed |
 | [10502](10502-a-large-world-cannot-finish-its-upgrade.md) | `upgrade finish` could not check a large world's scripts | Fixed |
 | [10700](10700-a-paused-reach-keeps-an-old-offer.md) | A handler with a reach kept an offer or a time from before an earlier handler | Fixed |
+| [10701](10701-a-reach-chases-a-changing-price.md) | A trade after a write waits while the field in its terms keeps changing | Open |
 | [10800](10800-a-final-timeout-is-resent-for-ever.md) | The advice for a timeout that its key keeps was to resend it, which looped for ever | Fixed |
 | [10200](10200-a-shift-by-two-to-the-31.md) | A shift by 2^31 bits left its value as it was | Fixed |

@@ -1,5 +1,7 @@
 -- A later handler's turn pauses at its trade, and an earlier handler goes on meanwhile.
 
+local known_bug = require("./known_bug")
+
 local SHOP = [[
 local shop = {}
 function shop.buy(self)
@@ -22,12 +24,21 @@ function shop.give()
     world.trade({ with = "ada", give = { apples = 1 } })
     return now
 end
+function shop.give_by_time()
+    world.write("db:book", { add = { n = 1 } })
+    world.trade({ with = "ada", give = { pears = 1 + world.now() % 1000 } })
+end
+function shop.give_by_price(self)
+    world.write("db:book", { add = { n = 1 } })
+    world.trade({ with = "ada", give = { pears = self.state.price } })
+end
+function shop.raise(self) self.state.price += 1 end
 return shop
 ]]
 
 local function open(slow_ms: number)
     sim.deploy("shop", SHOP)
-    sim.spawn("hall:shop", { script = "shop", items = { apples = 5 }, state = { price = 7 } })
+    sim.spawn("hall:shop", { script = "shop", items = { apples = 5, pears = 1000 }, state = { price = 7 } })
     sim.spawn("db:book")
     sim.spawn("far:book")
     sim.spawn("db:price")
@@ -58,3 +69,22 @@ for _, slow_ms in { 150, 400 } do
         assert(earlier <= later, `the times are {earlier} and {later}`)
     end)
 end
+
+-- The price rises every 30 ms for two seconds, while the handler trades.
+local function trade_on_a_busy_shop(name: string)
+    open(60)
+    sim.start("hall:shop", name)
+    for _ = 1, 66 do
+        sim.start("hall:shop", "raise")
+        sim.advance(30)
+    end
+    assert(sim.get("hall:shop").items.pears ~= 1000, "the trade still waits")
+end
+
+test("terms that follow the time do not keep it waiting on a busy object", function()
+    trade_on_a_busy_shop("give_by_time")
+end)
+
+test("nor do terms that follow a field which keeps changing", known_bug(10701, "the trade still waits", function()
+    trade_on_a_busy_shop("give_by_price")
+end))

@@ -105,6 +105,14 @@ impl Owner {
         code.ok()
     }
 
+    /// Whether the handler keeps a reach, and an older one clashes with that.
+    #[inline]
+    pub(in crate::owner::running) fn follows_clashing_reach(&self, handler: &Handler) -> bool {
+        let Some((rank, claim)) = handler.reach_rank().zip(handler.progress.claim.as_ref()) else { return false };
+        let gate = self.gates().of(&handler.start);
+        gate.is_some_and(|gate| gate.ranks.by.reaches.last_clash_before(&claim.footprint, rank).is_some())
+    }
+
     /// The targets of the turn's letters, and of those from earlier turns that have had no answer.
     fn letters_of(&self, handler: &Handler, actions: &Actions) -> Vec<Name> {
         let earlier = handler.progress.waits.iter().filter_map(|wait| Some(&self.books.outbox.get(&wait.letter?)?.to));
