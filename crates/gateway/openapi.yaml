@@ -1207,7 +1207,7 @@ paths:
               type: object
               additionalProperties: false
               properties:
-                force: { type: boolean, description: Finish without checking the stored scripts. }
+                force: { type: boolean, description: Has no effect. }
       responses:
         "200": { $ref: "#/components/responses/Upgrade" }
         default: { $ref: "#/components/responses/Error" }

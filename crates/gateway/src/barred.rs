@@ -1,4 +1,4 @@
-//! The stored scripts with a handler that a deploy would refuse. Such a handler fails once the upgrade from version 0.3.0 is finished.
+//! The stored scripts with a handler that a deploy would refuse. Such a handler fails before it has done anything.
 
 use crate::caller::{Caller, unexpected};
 use crate::failure::Answer;
@@ -90,20 +90,4 @@ pub(crate) async fn list(caller: Caller, Query(Paging { after, part }): Query<Pa
     caller.require(Role::Operator, "see an upgrade")?;
     let part = part.map_or(Ok(Part::WHOLE), |text| text.parse()).map_err(|rule| Code::Invalid.because(rule))?;
     Ok(Json(page(&caller, &after, part).await?))
-}
-
-/// Fails at the first such script.
-pub(crate) async fn require_none(caller: &Caller) -> Result<(), Error> {
-    let mut next = Some(Name::default());
-    while let Some(after) = next {
-        let found = page(caller, &after, Part::WHOLE).await?;
-        if let Some(BarredScript { creator, name, .. }) = found.scripts.first() {
-            return Err(Code::Conflict.because(format!(
-                "after the finish, handlers of some scripts would fail, such as {creator}'s {name}. GET \
-                 /v1/cluster/upgrade/scripts lists them. Have them mended and deployed, or finish with force"
-            )));
-        }
-        next = found.next;
-    }
-    Ok(())
 }

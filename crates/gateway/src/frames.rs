@@ -15,7 +15,6 @@ use lanternfall_client::Call;
 use lanternfall_model::presence::check_bare;
 use lanternfall_model::protocol::{Key, Op, Outcome};
 use lanternfall_model::{Code, Error, Name};
-use lanternfall_world::takes_frames_with_no_time;
 use std::time::Instant;
 
 /// With whether the node must make its key.
@@ -31,18 +30,15 @@ fn result_of((outcome, made_key): (Outcome, Option<Key>), needs_key: bool) -> Ev
 }
 
 /// The `Frame-Time`, which travels as a brief key. The gateway cannot supply it, since a proxy may have held the frame for long.
-async fn time_of_frame(caller: &Caller, region: &str, headers: &HeaderMap) -> Result<Option<Key>, Error> {
+fn time_of_frame(region: &str, headers: &HeaderMap) -> Result<Key, Error> {
     let time = headers.get("frame-time");
-    if time.is_none() && takes_frames_with_no_time(caller.gateway.map().await?.format) {
-        return Ok(None);
-    }
     let born_ms = time.and_then(|time| u64::from_str_radix(time.to_str().ok()?, 16).ok()).ok_or_else(|| {
         Code::Invalid.because(format!(
             "a frame needs the header Frame-Time, in hex: TIME from the key lf1-TIME-... that \
              GET /v1/objects/{region}/key gives, plus the milliseconds since you got it"
         ))
     })?;
-    Ok(Some(Key::Made { born_ms, nonce: 0 }))
+    Ok(Key::Made { born_ms, nonce: 0 })
 }
 
 pub async fn take(caller: Caller, Path(region): Path<Name>, headers: HeaderMap, body: Body) -> Answer<Json<Taken>> {
@@ -50,9 +46,9 @@ pub async fn take(caller: Caller, Path(region): Path<Name>, headers: HeaderMap, 
     let (frame, events) = frames::parse(&region, &caller.body(body).await?, caller.key.as_ref())?;
 
     let began = Instant::now();
-    let time = time_of_frame(&caller, &region, &headers).await?;
+    let time = time_of_frame(&region, &headers)?;
     let call = caller.call(&region, Op::Frame(Box::new(frame)));
-    let positions_error = match caller.ask(time.into_iter().fold(call, Call::key)).await {
+    let positions_error = match caller.ask(call.key(time)).await {
         Err(error) if error.code != Code::Conflict => Err(error)?,
         taken => taken.err(),
     };

@@ -63,10 +63,6 @@ impl Upgrade {
         Upgrade { format, newest_format, nodes, old, absent }
     }
 
-    pub fn is_ready_to_finish(&self) -> bool {
-        self.format < self.newest_format && self.obstacle().is_none()
-    }
-
     /// What the operator must do before a finish, if anything.
     pub fn obstacle(&self) -> Option<String> {
         let Upgrade { newest_format, old, absent, .. } = self;
@@ -93,23 +89,20 @@ pub(crate) async fn status(caller: Caller) -> Answer<Json<Upgrade>> {
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 struct Finish {
-    /// Whether to leave out the search for scripts whose handlers would fail.
-    #[serde(default)]
-    force: bool,
+    /// The command of 0.4.0 sends it.
+    #[serde(default, rename = "force")]
+    _force: bool,
 }
 
 /// Safe to repeat.
 pub(crate) async fn finish(caller: Caller, body: Body) -> Answer<Json<Upgrade>> {
     caller.require(Role::Operator, "finish an upgrade")?;
-    let Finish { force } = caller.json(body).await?;
+    let Finish { .. } = caller.json(body).await?;
     // It is read first, so that the director can tell whether the survey has missed a node that joined.
     let last_node = caller.gateway.map().await?.plan.last_node;
     let mut upgrade = Upgrade::survey(&caller.gateway).await?;
     if let Some(obstacle) = upgrade.obstacle() {
         Err(Code::Conflict.because(format!("the world stays in format {}. {obstacle}", upgrade.format)))?;
-    }
-    if !force && upgrade.is_ready_to_finish() {
-        crate::barred::require_none(&caller).await?;
     }
     let format = upgrade.newest_format;
     caller.read(MAP_OBJECT, Op::Admin(Box::new(Admin::Upgrade { format, last_node }))).await?;

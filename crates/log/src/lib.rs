@@ -37,7 +37,6 @@ mod membership;
 mod message;
 mod node;
 mod patience;
-mod previous;
 mod returns;
 mod rounds;
 mod timing;

@@ -161,11 +161,6 @@ impl Links {
         }
     }
 
-    /// Whether the node is known to refuse this one's earlier boots.
-    pub fn is_accepted_by(&self, node: NodeId) -> bool {
-        self.links.get(&node).is_some_and(|link| link.round_trip.is_some())
-    }
-
     pub fn clock_before_gap(&self, node: NodeId) -> Micros {
         self.links.get(&node).map_or(0, |link| link.clock_before_gap)
     }

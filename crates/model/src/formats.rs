@@ -32,7 +32,7 @@ pub struct Formats {
 }
 
 impl Formats {
-    pub const OF_THIS_BUILD: Formats = Formats { oldest: Format(8), newest: Format(9) };
+    pub const OF_THIS_BUILD: Formats = Formats { oldest: Format(9), newest: Format(10) };
 
     pub fn overlap(self, others: Formats) -> bool {
         self.oldest <= others.newest && others.oldest <= self.newest

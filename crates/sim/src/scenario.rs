@@ -166,8 +166,7 @@ impl Scenario {
                 seed,
             ),
             has_stopwatch: rng.u8(..3) == 0,
-            // Version 0.3.0 has no such option.
-            clocks_count_pauses: seed % 13 < 2 && seed % 7 != 3,
+            clocks_count_pauses: seed % 13 < 2,
             has_market: rng.bool(),
             // A run's load is light, so only a poor machine beats through most of it.
             cores: match is_stormy && rng.bool() {

@@ -1,7 +1,7 @@
 //! How a script's object stores its versions, and which state a version can take over.
 
 use lanternfall_model::source::{DELETED_SOURCE, DROPPED_MARK};
-use lanternfall_model::{Code, Error, Format, Name, Packed, Value, format_name, limits, wire};
+use lanternfall_model::{Code, Error, Name, Packed, Value, format_name, limits, wire};
 use lanternfall_script::{Script, Sealed};
 use std::cmp::Ordering;
 
@@ -81,14 +81,14 @@ pub fn parse_dropped(list: &str) -> Vec<(u32, u128)> {
 }
 
 /// A version as its object stores it.
-pub fn stored_form(script: &Script, format: Format) -> Vec<u8> {
-    if crate::previous::logs_all_code(format) { wire::encode(script) } else { script.seal().bytes().to_vec() }
+pub fn stored_form(script: &Script) -> Vec<u8> {
+    script.seal().bytes().to_vec()
 }
 
-pub fn state_of(versions: &[Version], dropped: &[(u32, u128)], format: Format) -> Packed {
+pub fn state_of(versions: &[Version], dropped: &[(u32, u128)]) -> Packed {
     let dropped = (!dropped.is_empty()).then(|| (DROPPED, text(&wire::encode(&dropped))));
     let numbers = (NUMBERS, text(&wire::encode(&Vec::from_iter(versions.iter().map(|version| version.number)))));
-    let scripts = FIELDS.into_iter().zip(versions).map(|(field, it)| (field, text(&stored_form(&it.script, format))));
+    let scripts = FIELDS.into_iter().zip(versions).map(|(field, it)| (field, text(&stored_form(&it.script))));
     let mark = is_deleted(&versions[0].script).then(|| (DELETED, Packed::number(1.0)));
     Packed::map(scripts.chain([numbers]).chain(mark).chain(dropped))
 }

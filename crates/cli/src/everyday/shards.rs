@@ -77,8 +77,6 @@ fn list(common: &Common) -> anyhow::Result<()> {
 async fn split(id: &str, common: &Common) -> anyhow::Result<()> {
     check_id(id)?;
     let (client, region, slot, began) = (common.client().await?, region_of(id), slot_of(id), Instant::now());
-    let upgrade: lanternfall_gateway::Upgrade = common.http()?.get("/v1/cluster/upgrade", &[])?;
-    lanternfall_world::check_splits_by_hand(upgrade.format)?;
     loop {
         client.request(common.call(MAP_OBJECT, Op::Admin(Box::new(Admin::Isolate(slot))))).await?;
         let is_alone = |it: &ListedShard| (it.first_slot, it.last_slot) == (slot, slot);

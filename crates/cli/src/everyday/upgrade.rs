@@ -6,8 +6,8 @@ use super::http::Http;
 use crate::terminal::{say, say_json, say_table, warn};
 use indicatif::{ProgressBar, ProgressStyle};
 use lanternfall_gateway::{BarredPage, BarredScript, NodeBuild, Upgrade};
+use lanternfall_model::Name;
 use lanternfall_model::archive::Part;
-use lanternfall_model::{Code, Name};
 use serde_json::json;
 use std::thread;
 
@@ -26,13 +26,11 @@ enum Step {
     Status,
     /// Put the world in the newest format, once every node and switch speaks it. No machine can go back afterwards
     Finish {
-        // Keeps one absent creator from blocking an upgrade, and saves the check of all scripts. Off because the listed
-        // handlers then fail. Turn it on once their creators have been told. See journal/barred-handlers.md.
-        /// Finish even if handlers of some stored scripts will then fail
-        #[arg(long)]
+        /// Has no effect, and is accepted for runbooks that were written for 0.4.0
+        #[arg(long, hide = true)]
         force: bool,
     },
-    /// List the stored scripts with a handler that fails after the finish, because a deploy would refuse it
+    /// List the stored scripts with a handler that fails, because a deploy would refuse it
     Scripts,
 }
 
@@ -73,7 +71,6 @@ fn describe(scripts: &[BarredScript]) -> String {
     Vec::from_iter(lines).join("\n")
 }
 
-/// For a restore, whose world has no finish at which to hear of them.
 pub fn warn_of_barred_scripts(http: &Http) {
     match barred_scripts(http) {
         Ok(scripts) if scripts.is_empty() => {}
@@ -91,25 +88,11 @@ fn status(http: &Http) -> anyhow::Result<Upgrade> {
     http.get_best(PATH, &[], |upgrade: &Upgrade| http.is_half(upgrade.absent.len()))
 }
 
-/// A node would check every script in one request, which a large world outlasts. So this asks a page at a time.
-fn finish(http: &Http, force: bool) -> anyhow::Result<Upgrade> {
-    let is_checked = !force && status(http)?.is_ready_to_finish();
-    let scripts = if is_checked { barred_scripts(http)? } else { Vec::new() };
-    if !scripts.is_empty() {
-        Err(Code::Conflict.because(format!(
-            "the upgrade is not finished, because handlers of these scripts would then fail. Have each mended and \
-             deployed, or finish with --force\n{}",
-            describe(&scripts)
-        )))?;
-    }
-    http.post(PATH, &json!({ "force": force || is_checked }), &new_key())
-}
-
 pub async fn run(args: Args, common: &Common) -> anyhow::Result<()> {
     let http = common.http()?;
     let upgrade: Upgrade = match args.step {
         Step::Status => status(&http)?,
-        Step::Finish { force } => finish(&http, force)?,
+        Step::Finish { force: _ } => http.post(PATH, &json!({}), &new_key())?,
         Step::Scripts => {
             match barred_scripts(&http)? {
                 scripts if common.json => say_json(&json!({ "scripts": scripts })),
@@ -139,7 +122,7 @@ fn next_step(upgrade: &Upgrade) -> String {
         Some(obstacle) => obstacle,
         None if upgrade.format == upgrade.newest_format => "Nothing is left to do".into(),
         None => format!(
-            "Run `lanternfall upgrade finish` to begin format {}. Until then, any machine can go back to 0.3.0, but to no earlier release",
+            "Run `lanternfall upgrade finish` to begin format {}. Until then, any machine can go back to 0.4.0, but to no earlier release",
             upgrade.newest_format
         ),
     }

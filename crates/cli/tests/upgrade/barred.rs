@@ -1,8 +1,7 @@
 //! Stored scripts that a deploy would now refuse. Bugs 2211, 2212 and 4200.
 
-use crate::cluster::{Cluster, lanternfall, refusal, wait_for};
+use crate::cluster::{Cluster, lanternfall, wait_for};
 use crate::{FINISHERS, releases};
-use lanternfall_model::Formats;
 use serde_json::{Value, json};
 
 const FINISH: &str = "/v1/cluster/upgrade";
@@ -20,10 +19,6 @@ fn old_world() -> Cluster {
     cluster
 }
 
-fn format_of(cluster: &Cluster) -> Value {
-    cluster.ok(1, "GET", FINISH, "")["format"].take()
-}
-
 /// Returns the event's error, and the object's state.
 fn begin_sleeper(cluster: &Cluster, id: &str) -> (Value, Value) {
     cluster.ok(1, "PUT", &format!("/v1/objects/{id}"), json!({"script": "rival", "state": {"list": [1]}}));
@@ -33,34 +28,31 @@ fn begin_sleeper(cluster: &Cluster, id: &str) -> (Value, Value) {
 }
 
 #[test]
-fn the_finish_lists_them_and_force_stops_only_their_new_handlers() {
+fn they_are_listed_and_only_their_new_handlers_fail() {
     let cluster = old_world();
-    let told = refusal(&mut upgrade(&cluster, &["finish"]));
-    assert!(told.contains("operator's script rival") && told.contains("rival:") && told.contains("--force"), "{told}");
-    assert!(!told.contains("keeper"), "{told}");
-    assert_eq!(cluster.request(1, "POST", FINISH, &[], "").1["error"]["code"], "conflict");
-    assert_eq!(format_of(&cluster), Formats::OF_THIS_BUILD.oldest.0);
-    assert_eq!(begin_sleeper(&cluster, "before:sleeper").1["first"], 1);
-
-    assert!(upgrade(&cluster, &["finish", "--force"]).output().unwrap().status.success());
-    assert_eq!(format_of(&cluster), Formats::OF_THIS_BUILD.newest.0);
-    let (error, state) = begin_sleeper(&cluster, "after:sleeper");
-    assert_eq!((&error["code"], state), (&json!("script_error"), json!({"list": [1]})), "{error}");
+    let told = String::from_utf8(upgrade(&cluster, &["scripts"]).output().unwrap().stdout).unwrap();
+    assert!(told.contains("operator's script rival") && told.contains("rival:") && !told.contains("keeper"), "{told}");
+    for id in ["before:sleeper", "after:sleeper"] {
+        let (error, state) = begin_sleeper(&cluster, id);
+        assert_eq!((&error["code"], state), (&json!("script_error"), json!({"list": [1]})), "{error}");
+        assert!(upgrade(&cluster, &["finish"]).output().unwrap().status.success(), "a finish may be repeated");
+    }
     FINISHERS[..2].iter().for_each(|finish| finish(&cluster));
-    assert!(upgrade(&cluster, &["finish"]).output().unwrap().status.success(), "a finish may be repeated");
 }
 
 #[test]
-fn the_finish_needs_no_force_once_each_is_replaced() {
+fn none_is_listed_once_each_is_replaced() {
     let cluster = old_world();
     cluster.ok(1, "PUT", "/v1/scripts/door?creator=mal", "return {}");
     cluster.ok(1, "PUT", "/v1/creators/mal", json!({"suspended": true}));
-    let listed = upgrade(&cluster, &["scripts", "--json"]).output().unwrap().stdout;
-    for script in serde_json::from_slice::<Value>(&listed).unwrap()["scripts"].as_array().unwrap() {
+    let listed = || {
+        let output = upgrade(&cluster, &["scripts", "--json"]).output().unwrap().stdout;
+        serde_json::from_slice::<Value>(&output).unwrap()["scripts"].take()
+    };
+    for script in listed().as_array().unwrap() {
         cluster.ok(1, "PUT", &format!("/v1/scripts/{}", script["name"].as_str().unwrap()), "return {}");
     }
-    assert!(upgrade(&cluster, &["finish"]).output().unwrap().status.success());
-    assert_eq!(format_of(&cluster), Formats::OF_THIS_BUILD.newest.0);
+    assert_eq!(listed(), json!([]));
 }
 
 #[test]

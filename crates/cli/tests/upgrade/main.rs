@@ -12,6 +12,7 @@ mod contested;
 mod old_keys;
 mod old_rules;
 mod overlapping;
+mod reaching;
 mod unfinished;
 
 use cluster::{Cluster, lanternfall, wait_for};
@@ -22,9 +23,12 @@ use std::{fs, process::Command};
 const FIXTURES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures");
 /// In each archive but the first release's.
 const BACKUP: &str = "backup.jsonl";
-/// Oldest first. Up to 7cc21189, each archive holds one more kind of unfinished work than the one before.
-const RELEASES: [&str; 6] = ["0.1.0", "76422ca", "62b93f0", "7cc21189", "0.2.0", "0.3.0"];
-const FINISHERS: [fn(&Cluster); 3] = [unfinished::finish, contested::finish, overlapping::finish];
+/// What `lanternfall archive` kept, in each fixture from 0.4.0 on.
+const ARCHIVE: &str = "archive";
+/// Oldest first, with how many of the `FINISHERS` have work in each.
+const RELEASES: [(&str, usize); 7] =
+    [("0.1.0", 0), ("76422ca", 1), ("62b93f0", 2), ("7cc21189", 3), ("0.2.0", 3), ("0.3.0", 3), ("0.4.0", 4)];
+const FINISHERS: [fn(&Cluster); 4] = [unfinished::finish, contested::finish, overlapping::finish, reaching::finish];
 const REGIONS: [&str; 2] = ["early", "late"];
 const NODE_FOLDERS: [&str; 4] = ["node-1", "node-2", "node-3", "node-4"];
 
@@ -181,11 +185,11 @@ fn run_on(cluster: &Cluster, command: &str, file: &Path) -> Value {
 /// Each release's folder, and what finishes the work that it holds.
 fn releases() -> impl Iterator<Item = (tempfile::TempDir, &'static [fn(&Cluster)])> {
     assert_eq!(fs::read_dir(FIXTURES).unwrap().count(), RELEASES.len());
-    RELEASES.into_iter().enumerate().map(|(earlier, release)| {
+    RELEASES.into_iter().map(|(release, kinds_of_work)| {
         println!("opening {release}");
         let folder = folder_with_secret();
         tar("-xzf", &archive_of(release), folder.path(), &[]);
-        (folder, &FINISHERS[..earlier.min(FINISHERS.len())])
+        (folder, &FINISHERS[..kinds_of_work])
     })
 }
 
@@ -217,7 +221,7 @@ fn every_released_versions_folder_opens_with_everything_in_it() {
 #[test]
 fn found_only_adds_the_id_that_a_released_world_lacks_and_its_clients_go_on() {
     let runtime = tokio::runtime::Runtime::new().unwrap();
-    for ((folder, _), release) in releases().zip(RELEASES).skip(2) {
+    for ((folder, _), (release, _)) in releases().zip(RELEASES).skip(2) {
         let mut cluster = Cluster::start_in(folder, &[]);
         let client = runtime.block_on(lanternfall_client::Client::connect(&cluster.file)).unwrap();
         let first = cluster.found();
@@ -231,7 +235,7 @@ fn found_only_adds_the_id_that_a_released_world_lacks_and_its_clients_go_on() {
 
 #[test]
 fn a_released_world_stays_in_the_older_format_until_the_finish_and_a_power_cut_then_loses_nothing() {
-    // A world of 0.2.0 has the format of an upgrade to 0.3.0 that was never finished.
+    // Those of 0.2.0 and 0.3.0 have the formats of upgrades to 0.3.0 and 0.4.0 that were never finished.
     releases().skip(4).for_each(|(folder, _)| finish_upgrade_of(folder));
 }
 
@@ -246,41 +250,52 @@ fn finish_upgrade_of(folder: tempfile::TempDir) {
     };
     assert_eq!(formats_after(&cluster, "GET"), formats.oldest.0);
     find_everything(&cluster, "early");
-    let frame_with_no_time = |cluster: &Cluster| {
-        cluster
-            .request(1, "POST", "/v1/regions/early/frames?timeout_ms=60000", &[], r#"{"number": 1, "positions": {}}"#)
-            .0
-    };
-    assert_eq!(frame_with_no_time(&cluster), 200);
     assert_eq!(formats_after(&cluster, "POST"), formats.newest.0);
     cluster.kill_all_and_restart();
     assert_eq!(formats_after(&cluster, "GET"), formats.newest.0);
     find_everything(&cluster, "late");
-    assert_eq!(frame_with_no_time(&cluster), 400);
     assert_eq!((token_status(&cluster, "kept"), token_status(&cluster, "revoked")), (200, 401));
 }
 
 #[test]
-fn a_cluster_whose_upgrade_is_unfinished_refuses_a_newer_backup() {
-    let (newer, older) = (Cluster::start(4), Cluster::start_in(releases().last().unwrap().0, &[]));
-    let file = newer.dir().join(BACKUP);
-    run_on(&newer, "backup", &file);
-    let told = cluster::refusal(lanternfall().arg("restore").arg(file).arg("--cluster").arg(older.path()));
-    assert!(told.contains("upgrade finish"), "{told}");
+fn every_released_versions_backup_restores_with_everything_in_it() {
+    restore_each(BACKUP);
 }
 
 #[test]
-fn every_released_versions_backup_restores_with_everything_in_it() {
-    let folders: Vec<_> = releases().filter(|(folder, _)| folder.path().join(BACKUP).exists()).collect();
+fn every_released_versions_archive_restores_with_everything_in_it() {
+    restore_each(ARCHIVE);
+}
+
+#[test]
+fn every_released_versions_archive_has_its_trades() {
+    for (folder, _) in releases().filter(|(folder, _)| folder.path().join(ARCHIVE).exists()) {
+        let output = lanternfall().arg("audit").arg(folder.path().join(ARCHIVE)).args(["--item", "apple"]).output();
+        let output = output.unwrap();
+        assert!(output.status.success(), "{output:?}");
+        let rows = String::from_utf8(output.stdout).unwrap();
+        assert!(REGIONS.iter().all(|region| rows.contains(&format!("{region}:buyer"))), "{rows}");
+    }
+}
+
+fn restore_each(saved: &str) {
+    let folders: Vec<_> = releases().filter(|(folder, _)| folder.path().join(saved).exists()).collect();
     assert!(!folders.is_empty());
     for (folder, finishers) in folders {
         let mut cluster = Cluster::start_in(folder_with_secret(), &["--nodes", "4"]);
-        run_on(&cluster, "restore", &folder.path().join(BACKUP));
+        run_on(&cluster, "restore", &folder.path().join(saved));
         cluster.file = lanternfall_client::ClusterFile::read(cluster.path()).unwrap();
         finishers.iter().for_each(|finish| finish(&cluster));
         REGIONS.iter().for_each(|region| find_everything(&cluster, region));
         assert_eq!((token_status(&cluster, "kept"), token_status(&cluster, "revoked")), (401, 401));
     }
+}
+
+/// The first run takes a whole backup, and later ones take increments.
+fn archive_once(cluster: &Cluster) {
+    let mut command = lanternfall();
+    command.arg("archive").arg(cluster.dir().join(ARCHIVE)).args(["--once", "--cluster"]).arg(cluster.path());
+    assert!(command.status().unwrap().success());
 }
 
 #[test]
@@ -296,19 +311,24 @@ fn write_a_releases_fixture() {
     unfinished::begin(&cluster, "early");
     contested::begin(&cluster, "early");
     overlapping::begin(&cluster, "early");
+    reaching::begin(&cluster, "early");
     furnish(&cluster, "early");
     wait_for("every member to take a snapshot", || {
         cluster.ok(1, "PATCH", "/v1/objects/early:keeper", json!({"set": {"padding": "x".repeat(2_000)}}));
         (files_holding(cluster.dir(), "snapshot", "early:receipt") == 4).then_some(())
     });
     cluster.kill_all_and_restart();
+    archive_once(&cluster);
     unfinished::begin(&cluster, "late");
     contested::begin(&cluster, "late");
     overlapping::begin(&cluster, "late");
+    reaching::begin(&cluster, "late");
     furnish(&cluster, "late");
     unfinished::begin_brief_waits(&cluster);
     overlapping::begin_streams(&cluster);
     println!("{}", run_on(&cluster, "backup", &cluster.dir().join(BACKUP)));
+    archive_once(&cluster);
+    reaching::check_nothing_has_finished(&cluster);
     unfinished::check_nothing_has_finished(&cluster);
     contested::check_nothing_has_finished(&cluster);
     overlapping::check_nothing_has_finished(&cluster);
@@ -322,5 +342,10 @@ fn write_a_releases_fixture() {
     shape["port"] = 0.into();
     fs::write(shape_file, shape.to_string()).unwrap();
     let archive = archive_of(&release);
-    tar("-czf", &archive, cluster.dir(), &[&["--owner=0", "--group=0", "up.json", BACKUP], &NODE_FOLDERS[..]].concat());
+    tar(
+        "-czf",
+        &archive,
+        cluster.dir(),
+        &[&["--owner=0", "--group=0", "up.json", BACKUP, ARCHIVE], &NODE_FOLDERS[..]].concat(),
+    );
 }

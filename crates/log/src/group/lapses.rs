@@ -2,10 +2,8 @@
 //!
 //! A pause makes it lapse, if the guest may have been set back (`pauses`). An owner then sends and counts nothing until a quorum follows it.
 //!
-//! The rest of this file serves only format 8, which has no `sites`, and goes with that format. There a process that has heard no one
-//! for a while may have a twin. Among four, two proofs are enough for an election, and both may be of members that have missed the
-//! twin's enrolment: the first process, and one that was away. So such a proof counts only beside two others. An owner takes each peer
-//! to have lapsed that has not answered for that long, until witnesses have confirmed the reign since the peer's return (`rejoining`).
+//! A peer that an owner of 0.4.0 enrolled in format 8 has no site in the roll, and so may have a twin. An owner takes such a peer to have
+//! lapsed if it has not answered for a while, until witnesses have confirmed the reign since the peer's return (`rejoining`).
 
 use super::{
     Group,
@@ -15,7 +13,6 @@ use crate::{
     context::Context,
     membership::Replica,
     message::{Body, Whereabouts},
-    previous,
     timing::{DRIFT, LAPSE},
 };
 use lanternfall_model::Micros;
@@ -27,17 +24,12 @@ pub const LAPSED: &str = "this node has heard no other for a second";
 pub struct Lapse {
     /// The commit index of the first owner that has let this member rejoin since.
     pub ends_at: Option<u64>,
-    /// The silence was in format 8. The finish does not show that no twin has served.
-    may_hide_twin: bool,
 }
 
 impl Group {
     /// Whether the peer may be in a silence that makes its proof lapse. No twin can have served without one of a rescue's two.
     pub(super) fn has_lost_touch(&self, cx: &Context, owner: &Owner, peer: &Peer) -> bool {
-        let has_no_site = || {
-            previous::lets_silence_lapse_proofs(cx.world)
-                || self.roll.get(&peer.replica.seat).is_some_and(|it| it.whereabouts == Whereabouts::Unknown)
-        };
+        let has_no_site = || self.roll.get(&peer.replica.seat).is_some_and(|it| it.whereabouts == Whereabouts::Unknown);
         cx.since(peer.in_touch_at) >= LAPSE - LAPSE / DRIFT && owner.edition > 0 && !owner.is_rescuing && has_no_site()
     }
 
@@ -67,8 +59,7 @@ impl Group {
             self.catch_up_to = None;
         }
         if self.has_had_proof() {
-            let may_hide_twin = previous::lets_silence_lapse_proofs(cx.world) || self.has_lapsed(cx);
-            self.lapse = Some(Lapse { ends_at: None, may_hide_twin });
+            self.lapse = Some(Lapse { ends_at: None });
             self.doubt_pause(cx);
         } else if self.owner.is_some() {
             self.leave_office(cx, LAPSED);
@@ -77,17 +68,9 @@ impl Group {
 
     pub(super) fn inherit_doubts(&mut self, parent: &Group) {
         if self.has_had_proof() {
-            self.lapse = parent.lapse.map(|lapse| Lapse { ends_at: None, ..lapse });
+            self.lapse = parent.lapse.map(|_| Lapse { ends_at: None });
             self.pause = parent.pause.as_ref().map(|_| self.new_pause());
         }
-    }
-
-    pub(super) fn has_lapsed(&self, cx: &Context) -> bool {
-        self.lapse.is_some_and(|lapse| lapse.may_hide_twin) && !cx.trusts_disk
-    }
-
-    pub fn is_witness(&self, cx: &Context) -> bool {
-        self.is_proven(cx) && !self.has_lapsed(cx)
     }
 
     pub(super) fn end_lapse(&mut self) {

@@ -17,9 +17,7 @@ use super::{
 };
 use crate::{
     context::Context,
-    membership::{Member, Membership, Replica, witnesses_needed},
-    previous,
-    timing::{DRIFT, LAPSE},
+    membership::{Member, Membership, Replica},
 };
 use lanternfall_model::{Micros, QUORUM};
 
@@ -39,21 +37,6 @@ impl Group {
         (self.is_caught_up, self.is_new, self.let_in, self.catch_up_to) = (false, false, None, None);
         self.note_map(cx);
         self.end_lapse();
-    }
-
-    /// Whether an earlier process that woke now would find its proof lapsed, or too few that take it back to be witnesses with it.
-    /// Only format 8 needs that.
-    pub(super) fn has_outlasted_earlier_boot(&self, cx: &Context) -> bool {
-        let is_unaware = |voter: &&Member| {
-            voter.replica.node != cx.node
-                && !cx.links.is_accepted_by(voter.replica.node)
-                && !cx.bars.contains(&voter.disk)
-        };
-        let are_aware = |voters: &[Member]| voters.iter().filter(is_unaware).count() + 1 < witnesses_needed(voters);
-        !previous::lets_silence_lapse_proofs(cx.world)
-            || cx.since(cx.booted_at) > LAPSE + LAPSE / DRIFT
-            || cx.began_empty
-            || self.membership.voter_sets().all(are_aware)
     }
 
     /// A member that was let in follows that reign through any silence, as one does whose proof has lapsed.

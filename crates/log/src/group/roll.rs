@@ -15,7 +15,6 @@ use crate::{
     context::Context,
     membership::{Replica, Seat},
     message::{Appended, Body, Enrolment, Holder, Roll, Whereabouts},
-    previous,
     timing::MEMBER_MISSED,
 };
 use lanternfall_model::Micros;
@@ -85,10 +84,10 @@ impl Group {
     }
 
     /// Says whether that has changed the roll.
-    fn enrol(&mut self, cx: &Context, seat: Seat, boot: u64, site: Option<Site>) -> bool {
-        let whereabouts = match site.filter(|_| !previous::lacks_sites(cx.world)) {
+    fn enrol(&mut self, seat: Seat, boot: u64, site: Option<Site>) -> bool {
+        let whereabouts = match site {
             None => Whereabouts::Unknown,
-            Some(site) if self.has_moved(cx, seat, boot, Some(site)) => Whereabouts::Moved(site),
+            Some(site) if self.has_moved(seat, boot, Some(site)) => Whereabouts::Moved(site),
             Some(site) => Whereabouts::Settled(site),
         };
         let earlier = self.roll.get(&seat).copied();
@@ -105,7 +104,7 @@ impl Group {
     pub(super) fn call_roll(&mut self, cx: &mut Context) {
         if let Some(owner) = &mut self.owner {
             owner.edition = owner.edition.max(1);
-            self.enrol(cx, self.me.seat, cx.links.own_boot(), Some(cx.site));
+            self.enrol(self.me.seat, cx.links.own_boot(), Some(cx.site));
             self.save_sites(cx);
         }
         let Some(owner) = &self.owner else { return };
@@ -139,10 +138,10 @@ impl Group {
         if term >= self.raft.term {
             self.merge_roll(cx, roll);
             let is_later = |(seat, theirs): (&Seat, &Holder)| self.enrolment(*seat) > Some(theirs.enrolment);
-            if roll.iter().any(is_later) && !previous::lacks_sites(cx.world) {
+            if roll.iter().any(is_later) {
                 self.send(cx, from, Body::LaterRoll(self.roll.clone()));
             }
-            let is_witness = self.is_witness(cx);
+            let is_witness = self.is_proven(cx);
             let noted = Body::SitedNoted { term, edition, clock: cx.now, is_witness, site: cx.site };
             self.send_once_sites_are_saved(cx, from, noted);
         } else {
@@ -173,7 +172,7 @@ impl Group {
             return;
         }
         self.keep_in_touch(cx, from, cx.links.echo_from(from.node), is_witness);
-        if self.enrol(cx, from.seat, boot, site) {
+        if self.enrol(from.seat, boot, site) {
             self.call_roll(cx);
         }
         let owner = self.owner.as_mut().expect("checked above");

@@ -9,7 +9,6 @@ use crate::{
     context::Context,
     membership::Replica,
     message::{Part, Synced},
-    previous,
     rounds::Vouching,
     timing::MEMBER_MISSED,
 };
@@ -84,7 +83,7 @@ impl Group {
     /// At each tick. It lets followers join, and sends the commit index to those that no entry has brought it.
     pub(super) fn tend_series(&mut self, cx: &mut Context) {
         let is_usual = self.is_reigning() && self.lapse.is_none() && !self.is_reconfiguring() && !self.needs_flush();
-        if !is_usual || previous::lacks_rounds(cx.world) {
+        if !is_usual {
             return;
         }
         let (shard, last, commit) = (self.shard, self.last_position(), self.committed());

@@ -17,7 +17,6 @@ use crate::{
     disk::Record,
     membership::{Member, Replica, Seat},
     message::{Body, Roll, Whereabouts},
-    previous,
 };
 use lanternfall_model::QUORUM;
 use std::mem::discriminant;
@@ -41,9 +40,7 @@ fn whereabouts_in(roll: &Roll) -> impl Iterator<Item = (Seat, Whereabouts)> {
 impl Group {
     /// A restart at the same site changes nothing here, so it waits for no disk.
     pub(super) fn save_sites(&mut self, cx: &mut Context) {
-        if !previous::lacks_sites(cx.world)
-            && whereabouts_in(&self.roll).ne(self.saved_sites.whereabouts.iter().copied())
-        {
+        if whereabouts_in(&self.roll).ne(self.saved_sites.whereabouts.iter().copied()) {
             self.last_frame = cx.wal.push(Record::Roll(self.shard, self.me.seat, self.roll.clone()));
             self.saved_sites = SavedSites::of(&self.roll, self.last_frame);
         }
@@ -64,8 +61,8 @@ impl Group {
     }
 
     /// Whether an earlier process may still run in this seat, unknown to some voter.
-    pub(super) fn has_moved(&self, cx: &Context, seat: Seat, boot: u64, site: Option<Site>) -> bool {
-        let Some(holder) = self.roll.get(&seat).filter(|_| !previous::lacks_sites(cx.world)) else { return false };
+    pub(super) fn has_moved(&self, seat: Seat, boot: u64, site: Option<Site>) -> bool {
+        let Some(holder) = self.roll.get(&seat) else { return false };
         match holder.whereabouts {
             Whereabouts::Moved(_) => true,
             _ if holder.enrolment.boot == boot => false,

@@ -4,7 +4,6 @@ use super::Log;
 use crate::{
     Machine,
     message::{Body, Item},
-    previous,
     timing::{LAPSE, TWINS_TURN},
 };
 use lanternfall_model::{Micros, NodeId};
@@ -25,7 +24,7 @@ impl<M: Machine> Log<M> {
         }
         // Whoever has met a twin says so now, and not once this process is relied on again.
         self.cx.links.greet_all();
-        if self.cx.may_have_gone_back_since(self.cx.in_touch_at) || previous::lets_silence_lapse_proofs(self.cx.world) {
+        if self.cx.may_have_gone_back_since(self.cx.in_touch_at) {
             self.cx.silence = self.cx.in_touch_at..self.cx.now;
             self.groups.touch_all(&mut self.cx, |group, cx| group.let_proof_lapse(cx));
         }

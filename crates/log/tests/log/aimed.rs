@@ -6,7 +6,7 @@
 
 use crate::outdated::copies;
 use crate::random::run_seeds;
-use crate::sim::{FORMAT_8, MemoryDisk, Random, Setup, Sim};
+use crate::sim::{MemoryDisk, Random, Setup, Sim};
 use lanternfall_log::GroupStatus;
 use lanternfall_model::{MS, Micros, NodeId, SECOND, ShardId};
 
@@ -238,7 +238,7 @@ impl Plot {
         self.sim.run_for(20 * MS);
         self.sim.cuts.clear();
         self.sim.wake(first);
-        if self.sim.setup.format != FORMAT_8 && self.sim.random.chance(50) {
+        if self.sim.random.chance(50) {
             self.sim.replace_disk(turncoat, old_disk);
         }
         self.pass(3 * SECOND);
@@ -409,9 +409,7 @@ impl Plot {
     }
 }
 
-/// In format 8, twins pass for restarts, and so get further.
 fn run(seed: u64, episodes: u64) {
-    run_with(seed, episodes, Setup { format: FORMAT_8, ..Setup::default() });
     run_with(seed, episodes, Setup { has_generation_counter: seed.is_multiple_of(2), ..Setup::default() });
 }
 

@@ -1,7 +1,6 @@
 //! Rounds, and groups that are quiescent. The simulator checks at each step that no leases overlap and nothing is lost.
 
-use crate::sim::{FORMAT_8, Setup, Sim};
-use crate::twins::assert_commits;
+use crate::sim::{Setup, Sim};
 use lanternfall_log::Census;
 use lanternfall_model::{MS, Micros, NodeId, SECOND, ShardId};
 
@@ -132,16 +131,6 @@ fn quiescent_groups_let_old_segments_go() {
     }
     let segments = |id: NodeId| sim.nodes[id as usize].disk.names().iter().filter(|it| it.ends_with(".log")).count();
     assert!((0..4).all(|id| segments(id) < 12), "{:?}", [0, 1, 2, 3].map(segments));
-}
-
-#[test]
-fn rounds_begin_with_the_finish() {
-    let mut sim = Sim::settled(1, Setup { format: FORMAT_8, ..Setup::default() });
-    sim.run_for(SECOND);
-    assert_eq!(sum(&sim, |it| it.joins), 0);
-    sim.finish_upgrade();
-    sim.wait(300 * MS, MS, |sim| sum(sim, |it| it.entries) > 0);
-    assert_commits(&mut sim);
 }
 
 fn busy(seed: u64, round_trip: Micros) -> Sim {

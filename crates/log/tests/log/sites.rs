@@ -1,6 +1,6 @@
 //! Nodes that start on another machine, or on a copy of their folder.
 
-use crate::sim::{FORMAT_8, Setup, Sim};
+use crate::sim::{OLDER_FORMAT, Setup, Sim};
 use crate::twins::assert_commits;
 use lanternfall_model::{MS, NodeId, SECOND};
 
@@ -11,7 +11,7 @@ fn cluster(voters: NodeId) -> Sim {
 }
 
 fn before_the_finish() -> Sim {
-    let setup = Setup { changes_sites: true, format: FORMAT_8, ..Setup::default() };
+    let setup = Setup { changes_sites: true, format: OLDER_FORMAT, ..Setup::default() };
     let mut sim = Sim::settled(1, setup);
     sim.is_founded = true;
     sim.run_for(SECOND);
@@ -161,15 +161,6 @@ fn among_five_a_folder_moves_beside_an_absent_member() {
     sim.run_for(3 * SECOND);
     sim.kill(3);
     sim.run_for(SECOND);
-    assert_commits(&mut sim);
-}
-
-#[test]
-fn before_the_finish_no_site_is_named_and_a_move_is_a_restart() {
-    let mut sim = before_the_finish();
-    sim.kill(3);
-    restart_elsewhere(&mut sim, 2);
-    sim.run_for(2 * SECOND);
     assert_commits(&mut sim);
 }
 

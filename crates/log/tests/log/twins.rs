@@ -1,44 +1,34 @@
 //! Processes that wake after their node has run elsewhere, and pauses that only look like that.
-//!
-//! A twin serves beside an absent member of four only in format 8, so the stories that need that are in that format alone.
 
 use crate::outdated::{cluster, cluster_of, replace};
-use crate::sim::{FORMAT_8, Setup, Sim};
+use crate::sim::{Setup, Sim};
 use lanternfall_known_bug::known_bug;
 use lanternfall_model::{MS, NodeId, SECOND};
 
-const IN_BOTH_FORMATS: [fn(NodeId) -> Sim; 2] = [cluster, in_format_8];
-
-fn in_format_8(voters: NodeId) -> Sim {
-    cluster_of(Setup { voters, format: FORMAT_8, ..Setup::default() })
-}
-
 #[test]
 fn a_process_that_wakes_after_its_twin_has_served_elects_no_one() {
-    for cluster in IN_BOTH_FORMATS {
-        for (has_zone_restarted, is_zone_cut_from_twin) in [(false, false), (true, false), (false, true)] {
-            let mut sim = cluster(5);
-            if is_zone_cut_from_twin {
-                [3, 4].into_iter().for_each(|id| sim.cut_both_ways(2, id));
-            }
-            let stalled = sim.start_twin(2);
-            sim.run_for(SECOND);
-            for id in [3, 4].into_iter().filter(|_| has_zone_restarted) {
-                sim.kill(id);
-                sim.start(id);
-                sim.run_for(SECOND);
-            }
-            sim.part(&[3, 4]);
-            sim.run_for(SECOND);
-            [0, 1, 2].into_iter().for_each(|id| sim.kill(id));
-            sim.run_for(10 * MS);
-            sim.cuts.clear();
-            sim.wake(stalled);
-            sim.run_for(5 * SECOND);
-            assert_eq!(sim.owner(0), None);
-            sim.start_all();
-            sim.settle();
+    for (has_zone_restarted, is_zone_cut_from_twin) in [(false, false), (true, false), (false, true)] {
+        let mut sim = cluster(5);
+        if is_zone_cut_from_twin {
+            [3, 4].into_iter().for_each(|id| sim.cut_both_ways(2, id));
         }
+        let stalled = sim.start_twin(2);
+        sim.run_for(SECOND);
+        for id in [3, 4].into_iter().filter(|_| has_zone_restarted) {
+            sim.kill(id);
+            sim.start(id);
+            sim.run_for(SECOND);
+        }
+        sim.part(&[3, 4]);
+        sim.run_for(SECOND);
+        [0, 1, 2].into_iter().for_each(|id| sim.kill(id));
+        sim.run_for(10 * MS);
+        sim.cuts.clear();
+        sim.wake(stalled);
+        sim.run_for(5 * SECOND);
+        assert_eq!(sim.owner(0), None);
+        sim.start_all();
+        sim.settle();
     }
 }
 
@@ -60,142 +50,93 @@ fn a_guest_that_is_set_back_with_its_memory_elects_no_one() {
 
 #[test]
 fn among_four_a_process_that_wakes_after_its_twin_is_no_witness() {
-    for cluster in IN_BOTH_FORMATS {
-        let mut sim = cluster(4);
-        let old = sim.node(1).disk.clone();
-        sim.cut_both_ways(2, 3);
-        let stalled = sim.start_twin(2);
-        sim.run_for(SECOND);
-        sim.part(&[3]);
-        sim.run_for(SECOND);
-        [0, 1, 2].into_iter().for_each(|id| sim.kill(id));
-        sim.run_for(10 * MS);
-        sim.cuts.clear();
-        sim.wake(stalled);
-        sim.replace_disk(1, old);
-        sim.run_for(5 * SECOND);
-    }
+    let mut sim = cluster(4);
+    let old = sim.node(1).disk.clone();
+    sim.cut_both_ways(2, 3);
+    let stalled = sim.start_twin(2);
+    sim.run_for(SECOND);
+    sim.part(&[3]);
+    sim.run_for(SECOND);
+    [0, 1, 2].into_iter().for_each(|id| sim.kill(id));
+    sim.run_for(10 * MS);
+    sim.cuts.clear();
+    sim.wake(stalled);
+    sim.replace_disk(1, old);
+    sim.run_for(5 * SECOND);
 }
 
 #[test]
 fn a_process_that_wakes_is_taken_back_by_peers_that_have_restarted_and_met_its_twin() {
-    for cluster in IN_BOTH_FORMATS {
-        let mut sim = cluster(4);
-        let stalled = sim.start_twin(2);
-        for id in [0, 1, 3] {
-            sim.settle();
-            sim.kill(id);
-            sim.start(id);
-        }
+    let mut sim = cluster(4);
+    let stalled = sim.start_twin(2);
+    for id in [0, 1, 3] {
         sim.settle();
-        sim.wake(stalled);
-        sim.run_for(20 * SECOND);
-        assert!(sim.is_whole(), "shut out");
+        sim.kill(id);
+        sim.start(id);
     }
-}
-
-#[test]
-fn a_woken_process_and_a_voter_that_was_replaced_rescue_no_old_group() {
-    let mut sim = in_format_8(4);
-    sim.part(&[1]);
-    let stalled = sim.start_twin(3);
-    replace(&mut sim, 0, 1, 4);
-    for (leaver, newcomer) in [(0, 5), (2, 6)] {
-        sim.kill(leaver);
-        replace(&mut sim, 0, leaver, newcomer);
-    }
-    (3..7).for_each(|id| sim.kill(id));
-    sim.run_for(10 * MS);
-    sim.cuts.clear();
+    sim.settle();
     sim.wake(stalled);
-    [0, 2].into_iter().for_each(|id| sim.declare_lost(id));
-    sim.run_for(5 * SECOND);
-    assert!([1, 3].iter().all(|id| !sim.status(*id)[0].is_rescuing), "revived");
+    sim.run_for(20 * SECOND);
+    assert!(sim.is_whole(), "shut out");
 }
 
 #[test]
 fn a_woken_process_elects_no_one_with_a_voter_that_has_left() {
-    for cluster in IN_BOTH_FORMATS {
-        let mut sim = cluster(5);
-        [3, 4].into_iter().for_each(|id| sim.cut_both_ways(2, id));
-        let stalled = sim.start_twin(2);
-        sim.kill(2);
-        sim.part(&[4]);
-        replace(&mut sim, 0, 4, 5);
-        // The twin's witnesses are nodes 0, 1 and 5.
-        sim.part(&[3]);
-        sim.start(2);
-        assert_commits(&mut sim);
-        [0, 1, 2, 5].into_iter().for_each(|id| sim.kill(id));
-        sim.run_for(10 * MS);
-        sim.cuts.clear();
-        sim.wake(stalled);
-        sim.run_for(5 * SECOND);
-        assert_eq!(sim.owner(0), None);
-        sim.start_all();
-        sim.settle();
-    }
+    let mut sim = cluster(5);
+    [3, 4].into_iter().for_each(|id| sim.cut_both_ways(2, id));
+    let stalled = sim.start_twin(2);
+    sim.kill(2);
+    sim.part(&[4]);
+    replace(&mut sim, 0, 4, 5);
+    // The twin's witnesses are nodes 0, 1 and 5.
+    sim.part(&[3]);
+    sim.start(2);
+    assert_commits(&mut sim);
+    [0, 1, 2, 5].into_iter().for_each(|id| sim.kill(id));
+    sim.run_for(10 * MS);
+    sim.cuts.clear();
+    sim.wake(stalled);
+    sim.run_for(5 * SECOND);
+    assert_eq!(sim.owner(0), None);
+    sim.start_all();
+    sim.settle();
 }
 
 #[test]
 fn a_twin_that_ends_within_a_second_has_saved_nothing_that_the_first_process_can_undo() {
-    for cluster in IN_BOTH_FORMATS {
-        let mut sim = cluster(4);
-        let old = sim.node(1).disk.clone();
-        sim.part(&[3]);
-        let stalled = sim.start_twin(2);
-        sim.run_for(500 * MS);
-        [0, 1, 2].into_iter().for_each(|id| sim.kill(id));
-        sim.run_for(10 * MS);
-        sim.cuts.clear();
-        sim.wake(stalled);
-        sim.replace_disk(1, old);
-        sim.run_for(5 * SECOND);
-        sim.start(0);
-        sim.settle();
-    }
+    let mut sim = cluster(4);
+    let old = sim.node(1).disk.clone();
+    sim.part(&[3]);
+    let stalled = sim.start_twin(2);
+    sim.run_for(500 * MS);
+    [0, 1, 2].into_iter().for_each(|id| sim.kill(id));
+    sim.run_for(10 * MS);
+    sim.cuts.clear();
+    sim.wake(stalled);
+    sim.replace_disk(1, old);
+    sim.run_for(5 * SECOND);
+    sim.start(0);
+    sim.settle();
 }
 
 #[test]
 fn a_voter_that_has_restarted_and_forgotten_the_twin_is_no_witness_beside_the_first_process() {
-    for cluster in IN_BOTH_FORMATS {
-        let mut sim = cluster(5);
-        let stalled = sim.start_twin(2);
-        for id in [3, 4] {
-            sim.run_for(50 * MS);
-            sim.kill(id);
-            sim.start(id);
-        }
+    let mut sim = cluster(5);
+    let stalled = sim.start_twin(2);
+    for id in [3, 4] {
         sim.run_for(50 * MS);
-        sim.part(&[3, 4]);
-        assert_commits(&mut sim);
-        [0, 1, 2].into_iter().for_each(|id| sim.kill(id));
-        sim.run_for(10 * MS);
-        sim.cuts.clear();
-        sim.wake(stalled);
-        sim.run_for(5 * SECOND);
-        assert_eq!(sim.owner(0), None);
+        sim.kill(id);
+        sim.start(id);
     }
-}
-
-#[test]
-fn two_woken_processes_do_not_vouch_for_each_other() {
-    let mut sim = in_format_8(4);
-    sim.part(&[3]);
-    let stalled = [1, 2].map(|id| {
-        let stalled = sim.start_twin(id);
-        sim.run_for(2 * SECOND);
-        assert_commits(&mut sim);
-        stalled
-    });
+    sim.run_for(50 * MS);
+    sim.part(&[3, 4]);
+    assert_commits(&mut sim);
     [0, 1, 2].into_iter().for_each(|id| sim.kill(id));
     sim.run_for(10 * MS);
     sim.cuts.clear();
-    stalled.into_iter().for_each(|stalled| sim.wake(stalled));
+    sim.wake(stalled);
     sim.run_for(5 * SECOND);
     assert_eq!(sim.owner(0), None);
-    sim.start(0);
-    sim.settle();
 }
 
 #[test]
@@ -512,25 +453,6 @@ fn a_restart_beside_an_absent_member_of_four_waits_out_no_twin() {
     assert!(sim.status(2)[0].caught_up);
 }
 
-#[test]
-fn a_proof_that_has_lapsed_before_the_finish_stays_lapsed() {
-    let mut sim = in_format_8(4);
-    let old = sim.node(1).disk.clone();
-    sim.part(&[3]);
-    let first = sim.start_twin(2);
-    // The first process runs on, and hears no one.
-    let first = sim.run_both(first, 8, 3 * SECOND);
-    assert_commits(&mut sim);
-    [0, 1, 2].into_iter().for_each(|id| sim.kill(id));
-    sim.run_for(10 * MS);
-    sim.wake(first);
-    sim.finish_upgrade();
-    sim.cuts.clear();
-    sim.replace_disk(1, old);
-    sim.run_for(5 * SECOND);
-    assert_eq!(sim.owner(0), None);
-}
-
 /// To those who are left, this is `among_four_a_process_that_wakes_after_its_twin_is_no_witness`.
 #[test]
 fn a_paused_member_and_a_restarted_one_name_the_fourth_and_go_on_once_it_is_back_or_declared_lost() {
@@ -555,28 +477,26 @@ fn a_paused_member_and_a_restarted_one_name_the_fourth_and_go_on_once_it_is_back
 
 #[test]
 fn among_five_a_process_that_has_run_on_is_no_witness_beside_a_voter_that_has_restarted_and_changed_sides() {
-    for cluster in IN_BOTH_FORMATS {
-        for (peer, restarted) in [(3, 4), (4, 3)] {
-            let mut sim = cluster(5);
-            sim.cut_both_ways(2, peer);
-            let first = sim.start_twin(2);
-            let first = sim.run_both(first, peer, 2 * SECOND);
-            sim.kill(restarted);
-            sim.start(restarted);
-            let first = sim.run_both(first, peer, 2 * SECOND);
-            sim.part(&[3, 4]);
-            let before = sim.histories[&0].acknowledged;
-            let first = sim.run_both(first, peer, SECOND);
-            assert!(sim.histories[&0].acknowledged > before + 20);
-            [0, 1, 2].into_iter().for_each(|id| sim.kill(id));
-            sim.run_for(10 * MS);
-            sim.cuts.clear();
-            sim.wake(first);
-            sim.run_for(5 * SECOND);
-            assert_eq!(sim.owner(0), None);
-            sim.start_all();
-            sim.settle();
-        }
+    for (peer, restarted) in [(3, 4), (4, 3)] {
+        let mut sim = cluster(5);
+        sim.cut_both_ways(2, peer);
+        let first = sim.start_twin(2);
+        let first = sim.run_both(first, peer, 2 * SECOND);
+        sim.kill(restarted);
+        sim.start(restarted);
+        let first = sim.run_both(first, peer, 2 * SECOND);
+        sim.part(&[3, 4]);
+        let before = sim.histories[&0].acknowledged;
+        let first = sim.run_both(first, peer, SECOND);
+        assert!(sim.histories[&0].acknowledged > before + 20);
+        [0, 1, 2].into_iter().for_each(|id| sim.kill(id));
+        sim.run_for(10 * MS);
+        sim.cuts.clear();
+        sim.wake(first);
+        sim.run_for(5 * SECOND);
+        assert_eq!(sim.owner(0), None);
+        sim.start_all();
+        sim.settle();
     }
 }
 
@@ -622,15 +542,13 @@ fn three_that_are_up_serve_although_a_bystander_tells_one_of_a_twin_that_no_memb
 
 #[test]
 fn a_process_goes_on_after_each_of_several_twins_that_have_ended() {
-    for cluster in IN_BOTH_FORMATS {
-        let mut sim = cluster(4);
-        for _ in 0..3 {
-            let stalled = sim.start_twin(2);
-            sim.run_for(2 * SECOND);
-            sim.wake(stalled);
-            sim.run_for(SECOND);
-            sim.settle();
-        }
+    let mut sim = cluster(4);
+    for _ in 0..3 {
+        let stalled = sim.start_twin(2);
+        sim.run_for(2 * SECOND);
+        sim.wake(stalled);
+        sim.run_for(SECOND);
+        sim.settle();
     }
 }
 
@@ -663,102 +581,6 @@ fn a_fast_clock_beyond_a_link_that_is_cut_one_way_sets_no_one_back() {
     sim.cuts.insert((1, 2));
     sim.run_for(70 * SECOND);
     assert_eq!(sim.node(1).notes, [""; 0]);
-}
-
-#[test]
-fn votes_that_have_waited_while_a_twin_served_renew_no_proof() {
-    let mut sim = Sim::settled(1, Setup { round_trip: 10 * MS, format: FORMAT_8, ..Setup::default() });
-    sim.is_founded = true;
-    sim.run_for(SECOND);
-    let (term, old) = (sim.status(0)[0].term, sim.node(2).disk.clone());
-    sim.part(&[0]);
-    sim.wait(SECOND, MS / 4, |sim| sim.status(2)[0].term > term);
-    sim.node(1).paused_until = sim.now + SECOND;
-    sim.run_for(20 * MS);
-    let stalled = sim.start_twin(1);
-    sim.cuts.retain(|link| ![(0, 4), (4, 0)].contains(link));
-    for _ in 0..15 {
-        // It hears a node that is no member, so its proof does not lapse.
-        sim.process(0).log.ask_if_removed(0, &[4]);
-        sim.run_for(200 * MS);
-    }
-    assert_commits(&mut sim);
-    (1..4).for_each(|id| sim.kill(id));
-    sim.run_for(20 * MS);
-    sim.cuts.clear();
-    sim.wake(stalled);
-    sim.replace_disk(2, old);
-    sim.run_for(5 * SECOND);
-    assert_eq!(sim.owner(0), None);
-}
-
-/// The owner's patience keeps it in office. Its voter either returns to it, or has to elect it again with a restarted one.
-#[test]
-fn an_owner_that_was_deposed_unawares_renews_no_proof_and_lets_no_one_rejoin() {
-    for is_patient_to_the_end in [true, false] {
-        let mut sim = in_format_8(4);
-        let old = sim.node(2).disk.clone();
-        sim.part(&[0]);
-        sim.cuts.retain(|link| ![(0, 4), (4, 0)].contains(link));
-        let pass = |sim: &mut Sim, tenths| {
-            for _ in 0..tenths {
-                // It hears a node that is no member, so its proof does not lapse.
-                sim.process(0).log.ask_if_removed(0, &[4]);
-                sim.process(0).log.note_lateness(SECOND);
-                sim.run_for(100 * MS);
-            }
-        };
-        let (before, stalled) = (sim.histories[&0].acknowledged, sim.start_twin(1));
-        pass(&mut sim, 22);
-        assert!(sim.histories[&0].acknowledged > before + 20);
-        (1..4).for_each(|id| sim.kill(id));
-        sim.run_for(10 * MS);
-        sim.cuts.clear();
-        sim.wake(stalled);
-        pass(&mut sim, 3);
-        if !is_patient_to_the_end {
-            sim.run_for(4 * SECOND);
-        }
-        sim.replace_disk(2, old);
-        sim.run_for(5 * SECOND);
-        assert_eq!(sim.owner(0), None);
-        sim.start_all();
-        sim.settle();
-    }
-}
-
-/// The links of node 2 hold up what they carry, so the new owner sees no gap in its messages.
-#[test]
-fn a_voter_that_has_heard_no_one_since_its_vote_is_no_witness_beside_its_owner() {
-    let mut sim = in_format_8(4);
-    let term = sim.status(0)[0].term;
-    sim.part(&[0]);
-    sim.wait(SECOND, MS / 4, |sim| sim.status(3)[0].term > term);
-    let heals_at = sim.now + 2800 * MS;
-    sim.stalls.insert((1, 2), heals_at);
-    sim.cuts.insert((1, 3));
-    sim.wait(SECOND, MS / 4, |sim| sim.status(1)[0].leader == Some(1));
-    sim.stalls.insert((2, 1), heals_at);
-    sim.cuts.clear();
-    [0, 3].into_iter().for_each(|id| sim.cut_both_ways(1, id));
-    let (before, old) = (sim.histories[&0].acknowledged, sim.node(3).disk.clone());
-    let mut first = sim.start_twin(2);
-    while sim.now + 100 * MS < heals_at {
-        // It hears a node that is no member, so its proof does not lapse.
-        sim.process(1).log.ask_if_removed(0, &[4]);
-        sim.process(1).log.note_lateness(2 * SECOND);
-        first = sim.run_both(first, 1, 80 * MS);
-    }
-    assert!(sim.histories[&0].acknowledged > before + 20);
-    [0, 2, 3].into_iter().for_each(|id| sim.kill(id));
-    sim.run_for(10 * MS);
-    sim.cuts.clear();
-    sim.wake(first);
-    sim.replace_disk(3, old);
-    sim.run_for(5 * SECOND);
-    assert_eq!(sim.owner(0), None);
-    sim.start_all();
-    sim.settle();
 }
 
 #[test]

@@ -6,7 +6,7 @@ use crate::luau::Stack;
 use crate::meter::Stop;
 use crate::notes::Tag;
 use lanternfall_model::stores::{Entry, Found, StoreQuery, rank_of, rank_of_number};
-use lanternfall_model::{Code, Error, Name, Packed, Value};
+use lanternfall_model::{Error, Name, Packed, Value};
 
 /// They compare in the order of the top.
 type RankAndKey<'a> = (u64, &'a Name);
@@ -18,11 +18,6 @@ fn place_of((key, value): &Entry) -> Option<RankAndKey<'_>> {
 impl Context<'_> {
     /// Whether a call may ask for a rank. It may not in the replay of a turn in which an earlier release refused it.
     pub(super) fn admits_rank(&mut self, stack: Stack) -> Result<bool, Error> {
-        if self.host.as_deref().is_some_and(|host| host.lacks_ranks()) {
-            // A handler that caught this error would leave notes in which version 0.3.0 raises another.
-            let reason = "store:ahead, and store:top with a skip, need `lanternfall upgrade finish` first";
-            return Err(self.end_with(stack, Code::Refused.because(reason)));
-        }
         if self.host.is_none() && self.run.notes.replaying() && !self.run.notes.is_next(Tag::Rank) {
             return Ok(false);
         }

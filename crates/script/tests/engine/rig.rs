@@ -144,10 +144,6 @@ impl Host for Mock {
         self.wants_looks
     }
 
-    fn lacks_ranks(&self) -> bool {
-        self.runs_refused_handlers
-    }
-
     fn runs_refused_handlers(&self) -> bool {
         self.runs_refused_handlers
     }

@@ -174,8 +174,8 @@ impl Faults {
             let mut rng = faults.rng.fork();
             load::plan_flood(&mut faults, plan, flood, start, &mut rng);
         }
-        // Format 8 has no archive, and one seed in four keeps to plain backups.
-        if scenario.backups > 0 && !scenario.has_upgrade && !scenario.seed.is_multiple_of(4) {
+        // One seed in four keeps to plain backups.
+        if scenario.backups > 0 && !scenario.seed.is_multiple_of(4) {
             archives::plan(&mut faults, cluster, start + scenario.storm, Rng::with_seed(scenario.seed.rotate_left(41)));
         }
         for _ in 0..scenario.backups {

@@ -95,8 +95,6 @@ pub struct Director {
     /// As its object has it. It is read when first needed.
     pub directory: Option<Directory>,
     pub saving: Saving,
-    /// In format 8, the register of tokens as rows, once it has been read.
-    pub token_rows: Option<TokenRows>,
     /// The shards whose owners have reported.
     founded: Set<ShardId>,
     /// The commit index that each shard's owner last named, or a higher one that a member has named since.

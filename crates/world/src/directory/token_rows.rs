@@ -179,7 +179,9 @@ impl Amendment {
         all
     }
 
-    pub fn patch_of_fields(&self) -> Packed {
+    /// As release 0.3.0 wrote it.
+    #[cfg(test)]
+    fn patch_of_fields(&self) -> Packed {
         let wards_field = |number| field_of(number) + "+";
         let encode = |record| Packed::build(|writer| writer.text(&wire::encode(record)));
         let written = self.written.iter().map(|record| (field_of(record.number), encode(record)));
@@ -219,7 +221,7 @@ mod tests {
     }
 
     #[test]
-    fn rows_that_follow_each_request_equal_those_that_are_made_from_the_last_formats_fields() {
+    fn rows_that_follow_each_request_equal_those_that_are_made_from_the_fields_of_format_8() {
         let random = &mut fastrand::Rng::with_seed(12);
         let (mut rows, mut fields, mut revoked) = (empty(), Packed::EMPTY_MAP, Revocations::default());
         let mut most_wards = 0;

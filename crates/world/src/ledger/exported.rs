@@ -35,7 +35,7 @@ impl Ledger {
             refused_senders: _, totals: _, script_ids: _,
             // A cut is settled.
             unsettled_mark_ms: _,
-            holders: _, may_be_packed: _,
+            holders: _,
         } = self;
         Exported { objects, keys, verdicts, outbox, handlers }
     }

@@ -19,13 +19,6 @@ pub struct Shorthand {
     sides: Option<(Items, Items)>,
 }
 
-/// Whether a purchase's records may be logged in their short forms.
-#[derive(Clone, Copy, PartialEq)]
-pub enum Forms {
-    Long,
-    Short,
-}
-
 impl Shorthand {
     /// The effect as it is logged.
     #[inline]
@@ -40,12 +33,11 @@ impl Shorthand {
 
     /// Logs any other effect, which will have this `revision`. The effect is left as it was.
     #[inline]
-    pub fn put(&mut self, entry: &mut Vec<u8>, effect: &mut Effect, revision: u64, forms: Forms) {
-        let is_short = forms == Forms::Short;
+    pub fn put(&mut self, entry: &mut Vec<u8>, effect: &mut Effect, revision: u64) {
         match effect {
             Effect::Hold { id, trade, coordinator, debit, credit } => {
                 let is_like_last = self.repeats_sides(debit, credit);
-                if is_like_last && is_short {
+                if is_like_last {
                     let (id, coordinator) = (id.clone(), coordinator.clone());
                     return wire::put(entry, &Effect::LikeHold { id, trade: *trade, coordinator });
                 }
@@ -54,15 +46,14 @@ impl Shorthand {
                 self.seller = Some(id.clone());
                 if let [(Leg { with, give, take }, hold)] = &legs[..]
                     && self.repeats_sides(take, give)
-                    && is_short
                 {
                     return wire::put(entry, &Effect::LikeTrade { id: id.clone(), with: with.clone(), hold: *hold });
                 }
             }
-            Effect::Release { hold, committed: true, .. } if is_short => {
+            Effect::Release { hold, committed: true, .. } => {
                 return wire::put(entry, &Effect::CommitHold { back: revision - *hold });
             }
-            Effect::State { id, change } if is_short && self.seller.as_ref() == Some(id) => {
+            Effect::State { id, change } if self.seller.as_ref() == Some(id) => {
                 let mut short = Effect::SellersState(Delta::Whole(Packed::NIL));
                 lend(change, &mut short);
                 wire::put(entry, &short);

@@ -54,7 +54,7 @@ impl Ledger {
             map_version: _, revision: _, clock_ms: _, unix_ms: _, calendar: _, kinds: _, scripts: _, sessions: _,
             also_heard: _, committed: _, history: _, departed: _, baseline: _, is_restoring: _, restored_ms: _,
             unsettled_mark_ms: _,
-            holders: _, may_be_packed: _,
+            holders: _,
             // `count_own` works these out again.
             key_use: _, bare_names: _, attachments: _, sizes: _, store_sizes: _, undelivered_sizes: _, failed_sizes: _,
             refused_senders: _, totals: _, script_ids: _,

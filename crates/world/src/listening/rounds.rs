@@ -4,10 +4,10 @@
 //! way at most. A renewal asks for only the oldest few, and keeps all the others alive, so idle listens cost by their
 //! sources. The whole round is owed only when an emit or a topic may have been lost, and then goes a batch at a time.
 
+use crate::PeerMessage;
 use crate::context::Link;
-use crate::listening::{Asking, RENEWAL_INTERVAL};
+use crate::listening::{Asking, Listening, RENEWAL_INTERVAL};
 use crate::resends::Sent;
-use crate::{PeerMessage, previous};
 use lanternfall_model::messages::split_topic;
 use lanternfall_model::{Map, Micros, Name, NodeId, Reign, ShardId};
 use std::collections::{BTreeMap, BTreeSet};
@@ -122,9 +122,7 @@ impl Rounds {
             let share = TOPICS_PER_RENEWAL.div_ceil(self.by_shard.len().max(1));
             for (shard, round) in &mut self.by_shard {
                 let extra = std::mem::take(&mut round.extra);
-                let is_whole = previous::renews_every_topic(link.format);
-                round.owed = if is_whole { usize::MAX } else { round.owed.max(extra.saturating_add(share)) };
-                round.owed = round.owed.min(round.topics.len());
+                round.owed = round.owed.max(extra.saturating_add(share)).min(round.topics.len());
                 self.ready.insert(*shard);
             }
         }
@@ -152,7 +150,7 @@ impl Rounds {
         if !topics.is_empty() {
             topics.iter().for_each(|topic| self.entries.get_mut(topic).expect("it is in a round").asked = asking.at);
             self.questions.insert(to, link.sent());
-            let question = previous::question_for_topics(to, asking, topics, oldest, link.format);
+            let question = Listening::Renew { to, asking, topics, oldest };
             link.send_to_shard(to, PeerMessage::Listening(Box::new(question)));
         }
         count

@@ -8,7 +8,7 @@ use lanternfall_model::presence::check_bare;
 use lanternfall_model::protocol::{NO_SCRIPT, Op, Supply, Wanted, Write};
 use lanternfall_model::things::{SAVED, is_thing};
 use lanternfall_model::{
-    Code, Error, Format, MAP_OBJECT, Name, OPERATOR, Offer, Packed, Principal, Role, SCRIPT_PREFIX, Value, check_id,
+    Code, Error, MAP_OBJECT, Name, OPERATOR, Offer, Packed, Principal, Role, SCRIPT_PREFIX, Value, check_id,
     check_name, dressing_error, is_of_avatar, is_private, is_secretive_table, limits, script_object_id,
 };
 
@@ -42,9 +42,9 @@ pub fn wrong_offerer(id: &str) -> Error {
 }
 
 /// A region may have a player's name, and its objects must not dress that player.
-pub fn check_spawn((parent, creator): (&str, &str), child: &str, format: Format) -> Result<(), Error> {
+pub fn check_spawn((parent, creator): (&str, &str), child: &str) -> Result<(), Error> {
     allow(!is_thing(parent), "a thing cannot spawn, since its owner could not pack what it left behind")?;
-    let may_attach = is_of_avatar(parent) || creator == OPERATOR || crate::previous::lets_creators_attach(format);
+    let may_attach = is_of_avatar(parent) || creator == OPERATOR;
     if may_attach || !is_of_avatar(child) { Ok(()) } else { Err(dressing_error(child)) }
 }
 

@@ -80,18 +80,11 @@ fn now_ms() -> u64 {
     jiff::Timestamp::now().as_millisecond().try_into().unwrap_or(0)
 }
 
-/// Checks the token, and that no node can be of version 0.3.0, which would not understand the command's requests.
 pub fn check_operator(client: &Client, command: &str) -> Result<(), Error> {
     if client.holder().role != lanternfall_model::Role::Operator {
         return Err(Code::Denied.because(format!("only an operator can {command}")));
     }
-    match lanternfall_world::lacks_archive(client.map().format) {
-        true => {
-            Err(Code::Refused
-                .because("this needs the cluster's upgrade to be finished: see `lanternfall upgrade status`"))
-        }
-        false => Ok(()),
-    }
+    Ok(())
 }
 
 pub async fn run(Args { dir, plan, once }: Args, common: &Common) -> anyhow::Result<()> {

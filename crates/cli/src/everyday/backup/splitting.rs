@@ -7,7 +7,7 @@ use crate::everyday::Common;
 use lanternfall_client::{Call, Client};
 use lanternfall_model::protocol::{Admin, Op, Reply};
 use lanternfall_model::{MAP_OBJECT, Slot};
-use lanternfall_world::{Resources, check_splits_by_hand};
+use lanternfall_world::Resources;
 use std::time::Duration;
 
 /// About how much more an object takes in its shard than in a backup's file.
@@ -25,9 +25,7 @@ pub fn world_bytes(file_bytes: u64, objects: u64) -> u64 {
 
 /// It only saves time, so a failure is no error. The client is replaced by one that has the new map.
 pub async fn split_for(world_bytes: u64, client: &mut Client, common: &Common) {
-    if check_splits_by_hand(client.map().format).is_ok() {
-        _ = tokio::time::timeout(PATIENCE, halve_while_too_few(world_bytes, client, common)).await;
-    }
+    _ = tokio::time::timeout(PATIENCE, halve_while_too_few(world_bytes, client, common)).await;
 }
 
 async fn halve_while_too_few(world_bytes: u64, client: &mut Client, common: &Common) -> anyhow::Result<()> {

@@ -113,10 +113,7 @@ pub async fn header_at(client: &Client, cut: &Cut, header: Header) -> Result<Hea
     let Lists { tokens, wards, suspended_creators } =
         patiently(PATIENCE, async || register::lists_at_cut(client, shard, cut.take).await).await?;
     // A restore is more cautious without it, so a shard that is away just now stops no backup.
-    let history_since_ms = match lanternfall_world::lacks_archive(format) {
-        true => None,
-        false => ask_all(client, &cut.shards, Backup::Archive(Ask::HistorySince), FREEZE_MS).await.ok(),
-    };
+    let history_since_ms = ask_all(client, &cut.shards, Backup::Archive(Ask::HistorySince), FREEZE_MS).await.ok();
     let history_since_ms = history_since_ms.and_then(|replies| replies.into_iter().filter_map(Reply::count).max());
     let (format, revoked_tokens) = (lanternfall_world::backup_format(format), revoked.into());
     Ok(Header { format, unix_ms, revoked_tokens, tokens, wards, suspended_creators, history_since_ms, ..header })

@@ -16,7 +16,7 @@ use std::{
     sync::Arc,
 };
 
-pub const FORMAT_8: Format = Formats::OF_THIS_BUILD.oldest;
+pub const OLDER_FORMAT: Format = Formats::OF_THIS_BUILD.oldest;
 
 pub struct Random(u64);
 

@@ -26,9 +26,6 @@ pub struct Archiver {
 
 impl Owner {
     pub(super) fn answer_archiver(&mut self, id: &Name, ask: &Ask, cx: &mut Context) -> Outcome {
-        if crate::previous::lacks_archive(cx.link.format) {
-            return Err(Code::Refused.because("the archive needs `lanternfall upgrade finish` first"));
-        }
         let answer = match *ask {
             Ask::Begin | Ask::Rows { .. } if self.books.is_restoring => {
                 return Err(Code::Invalid.because("a restore into this cluster has not finished"));

@@ -7,7 +7,7 @@
 //! otherwise make a commit of nearly every batch.
 
 use super::Books;
-use crate::ledger::{Effect, EntryHeader, Forms};
+use crate::ledger::{Effect, EntryHeader};
 use lanternfall_model::Name;
 
 /// With no marks to empty it, the list of rung ticks is pruned when it has grown by this many, and doubled.
@@ -75,7 +75,7 @@ impl Books {
             self.record_past_milestones(header);
         }
         if let Some(through_ms) = self.marks.owed_ms.take() {
-            self.record(Effect::Ticks { through_ms }, header, Forms::Long);
+            self.record(Effect::Ticks { through_ms }, header);
             // An owner has moved each timer on already.
             self.ledger.unsettled_mark_ms = None;
             self.marks.open_ms = Some(through_ms);
@@ -89,7 +89,7 @@ impl Books {
             let mut timers = Vec::from_iter(self.plans.get(&id).iter().flat_map(|plans| plans.timers.iter().cloned()));
             timers.sort_unstable_by_key(|timer| timer.rank);
             for timer in timers {
-                self.record(Effect::Timer { id: id.clone(), timer }, header, Forms::Long);
+                self.record(Effect::Timer { id: id.clone(), timer }, header);
             }
         }
     }
@@ -103,7 +103,7 @@ impl Books {
         for at in 0..self.marks.rung.len() {
             if let Some(due_ms) = self.waiting_tick(&self.marks.rung[at]).filter(|due_ms| *due_ms <= through_ms) {
                 let (id, name) = self.marks.rung[at].clone();
-                self.record(Effect::LateTick { id, name, due_ms }, header, Forms::Long);
+                self.record(Effect::LateTick { id, name, due_ms }, header);
             }
         }
         // Those that have rung since the mark's time stay.
@@ -158,7 +158,7 @@ mod tests {
                     assert_eq!(books.timer(id, &TICK).unwrap().serial, next);
                 } else {
                     let timer = timer(now_ms + random.u64(1..EVERY_MS));
-                    books.record(Effect::Timer { id: id.clone(), timer }, header, Forms::Long);
+                    books.record(Effect::Timer { id: id.clone(), timer }, header);
                 }
             }
             if random.u8(..8) == 0 {

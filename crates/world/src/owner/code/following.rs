@@ -12,7 +12,7 @@ use crate::ledger::Kind;
 use crate::owner::Owner;
 use crate::owner::code::scripts::homes;
 use crate::resends::Sent;
-use crate::{CodeMessage, DeployStream, Deploys, FollowDeploys, Occasion, Pace, previous};
+use crate::{CodeMessage, DeployStream, Deploys, FollowDeploys, Occasion, Pace};
 use lanternfall_model::{Map, Micros, Name, SECOND, ShardId};
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -62,8 +62,6 @@ pub struct Following {
     rounds: u64,
     losses_seen: u64,
     next_renewal: Micros,
-    /// Whether the world's format had streams when the kinds were followed.
-    has_streams: bool,
     pinned: Map<Name, Pinned>,
     next_unpinning: Option<Micros>,
 }
@@ -97,11 +95,7 @@ impl Owner {
     }
 
     pub(in crate::owner) fn follow_homes(&mut self, cx: &mut Context) {
-        let (following, has_streams) = (&mut self.code.following, !previous::logs_all_code(cx.link.format));
-        if std::mem::replace(&mut following.has_streams, has_streams) != has_streams {
-            following.next_kind = 0;
-            self.code.scripts.forget_fallbacks();
-        }
+        let following = &mut self.code.following;
         if cx.link.now >= following.next_renewal {
             following.next_renewal = (cx.link.now + 1).next_multiple_of(renewal_interval(cx));
             Vec::from_iter(following.homes.keys().copied()).into_iter().for_each(|home| self.renew_stream(home));
@@ -126,11 +120,6 @@ impl Owner {
     fn follow_kind(&mut self, position: u32, cx: &mut Context) {
         let kind = &self.books.kinds[position as usize];
         self.code.scripts.note_fallback(position, kind);
-        if !self.code.following.has_streams {
-            self.pin_homes_of(position, cx);
-            // Another kind may have had those pins before this one was listed.
-            return self.follow_deploys(position, &mut None, cx);
-        }
         self.stock_from_anywhere(position, cx);
         let all = kind.script.iter().flat_map(|script| homes(&kind.creator, script));
         let uses = all.filter(|(_, is_own)| *is_own || !kind.is_creators()).map(|(_, is_own)| (position, is_own));
@@ -246,10 +235,6 @@ impl Owner {
     }
 
     pub(super) fn release_old_pins(&mut self, cx: &mut Context) {
-        // The pins of the last format stand in for streams until those have begun.
-        if !self.code.following.has_streams {
-            return;
-        }
         let is_old = |id: &Name, pinned: &mut Pinned| {
             let held = cx.replicas.newest(id).and_then(|view| view.object.as_ref()).map_or(0, |it| it.version);
             cx.link.now >= pinned.until && held >= pinned.version

@@ -8,7 +8,6 @@ use crate::context::Context;
 use crate::fast_paths::FastPath;
 use crate::ledger::{Effect, code_bytes};
 use crate::owner::Owner;
-use crate::previous;
 use crate::versions::is_deleted;
 use crate::{CodeMessage, KeepTicket};
 use lanternfall_model::{MS, Map, Micros, NodeId, QUORUM, SECOND, Set};
@@ -135,8 +134,7 @@ impl Owner {
     pub(in crate::owner) fn has_untidy_code(&self, cx: &Context) -> bool {
         let (keeping, now) = (&self.code.keeping, cx.link.now);
         let has_review = keeping.reviews.front().is_some_and(|(due, _)| now >= *due);
-        let has_idle =
-            (has_review || self.code.following.has_old_pins(now)) && !previous::logs_all_code(cx.link.format);
+        let has_idle = has_review || self.code.following.has_old_pins(now);
         now >= keeping.next_search && (keeping.may_have_unused || has_idle)
     }
 
@@ -151,9 +149,6 @@ impl Owner {
             let (needed, unused): (Vec<_>, Vec<_>) = old.partition(|hash| running.contains(hash));
             self.code.keeping.may_have_unused = !needed.is_empty();
             unused.into_iter().for_each(|hash| self.change_script_row(hash, None, cx));
-        }
-        if previous::logs_all_code(cx.link.format) {
-            return;
         }
         let Keeping { reviews, logged, leaving, open, .. } = &mut self.code.keeping;
         open.retain(|_, round| now < round.until);

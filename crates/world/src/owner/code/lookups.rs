@@ -14,7 +14,7 @@ use crate::owner::schedule::lines::Line;
 use crate::owner::schedule::queue::Work;
 use crate::replica::{Need, Waiter};
 use crate::versions::{is_deleted, is_live};
-use crate::{CopiedCode, CopyQuestion, CopySource, PeerMessage, ScriptCopy, previous};
+use crate::{CopiedCode, CopyQuestion, CopySource, PeerMessage, ScriptCopy};
 use lanternfall_log::Attendance;
 use lanternfall_model::{Allowance, Code, Error, MS, Map, Micros, Name, NodeId, QUORUM, SECOND, ShardId};
 use lanternfall_script::{CodeKey, Script};
@@ -387,7 +387,7 @@ impl Owner {
                 return self.end_with(lookup, Some(found), key, cx);
             }
         };
-        let asks_home_at = began + if previous::logs_all_code(cx.link.format) { 0 } else { MEMBERS_LEAD };
+        let asks_home_at = began + MEMBERS_LEAD;
         let (ends_at, members) = (began + lookup_time(cx), self.code.lookups.takes_turn(&mut next_asking, cx));
         lookup.stage = Stage::Asking { began, next_asking };
         let asks = Asks { members: members && now < ends_at, home: (asks_home_at..ends_at).contains(&now) };
@@ -405,7 +405,7 @@ impl Owner {
             Some(Found::Copy(found, key)) => (Some(found), key),
             Some(Found::AtHome) => (self.first_copy_for(lookup, cx), None),
         };
-        let Some(found) = found.clone().filter(|(_, script)| self.should_store(script, cx)) else {
+        let Some(found) = found.clone().filter(|(_, script)| self.should_store(script)) else {
             return self.end_with(lookup, found, None, cx);
         };
         let key = key.filter(|key| cx.code.touch(*key, now)).unwrap_or_else(|| {
@@ -427,10 +427,8 @@ impl Owner {
         if is_bound { None } else { self.best_copy(&kind, cx) }
     }
 
-    fn should_store(&self, script: &Script, cx: &Context) -> bool {
-        is_worth_storing(script)
-            && self.books.scripts.get(&script.hash).is_none()
-            && !previous::logs_all_code(cx.link.format)
+    fn should_store(&self, script: &Script) -> bool {
+        is_worth_storing(script) && self.books.scripts.get(&script.hash).is_none()
     }
 
     /// `kept` is the code's key, if a quorum has that on disk.
@@ -443,7 +441,7 @@ impl Owner {
     ) -> Progress {
         let position = self.kind(&lookup.creator, &Some(lookup.script.clone()), cx);
         if let Some((rank, script)) = found.filter(|(rank, _)| self.is_better(position, *rank)) {
-            let (hash, is_to_be_stored) = (script.hash, self.should_store(&script, cx));
+            let (hash, is_to_be_stored) = (script.hash, self.should_store(&script));
             if let Some(key) = kept.filter(|_| self.books.scripts.get(&hash).is_none()) {
                 cx.link.witness.note_path(FastPath::StoredCode);
                 self.change_script_row(hash, Some(Arc::new(script.outline(key))), cx);

@@ -7,7 +7,7 @@ use crate::owner::Owner;
 use crate::owner::running::handlers::Handler;
 use crate::owner::schedule::lanes::LaneId;
 use crate::request::Job;
-use crate::{PeerMessage, Sender, previous};
+use crate::{PeerMessage, Sender};
 use lanternfall_model::{Map, Micros, Name, OPERATOR, SECOND, Set};
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
@@ -87,10 +87,8 @@ impl Owner {
             }
         }
         self.memory.right_of_way.borrowers = borrowers;
-        if !previous::lends_only_within_a_shard(cx.link.format) {
-            for (shard, letter) in loans {
-                cx.link.send_to_shard(shard, PeerMessage::RightOfWay { shard, letter });
-            }
+        for (shard, letter) in loans {
+            cx.link.send_to_shard(shard, PeerMessage::RightOfWay { shard, letter });
         }
     }
 

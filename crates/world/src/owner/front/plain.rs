@@ -5,7 +5,6 @@ use crate::ledger::{Delta, Effect};
 use crate::owner::Owner;
 use crate::owner::code::scripts::no_such_script;
 use crate::owner::schedule::queue::Work;
-use crate::previous::lets_creators_attach;
 use crate::request::access::asker_of;
 use crate::request::write::patch_of;
 use crate::request::{Caller, Job, no_such_object};
@@ -46,7 +45,7 @@ impl Owner {
                 // It comes after the key's check, so a creation that a release made is still told its outcome.
                 let naming = if cx.makes_bare_names { Ok(()) } else { check_new_id(id, &creator) };
                 let naming = naming.and_then(|()| match &job.caller {
-                    Caller::Client(holder, _) if !lets_creators_attach(cx.link.format) => holder.check_building(id),
+                    Caller::Client(holder, _) => holder.check_building(id),
                     _ => Ok(()),
                 });
                 let naming = naming.and_then(|()| self.check_player_name(&job, cx.link.now));
@@ -115,7 +114,7 @@ impl Owner {
         let Op::TakenKeys(keys) = &mut job.op else { unreachable!("`perform` has matched it") };
         // They leave the request, since each look at a key encodes that.
         let (keys, before) = (std::mem::take(keys), self.books.revision);
-        let keys = Vec::from_iter(keys.into_iter().map(|key| self.usual_spelling(&job, key, cx)));
+        let keys = Vec::from_iter(keys.into_iter().map(|key| self.usual_spelling(&job, key)));
         let end = keys.iter().rposition(|key| self.is_key_taken(&job, key)).map_or(0, |last| last + 1);
         let taken = Packed::text(&("1".repeat(end) + &"0".repeat(keys.len() - end)));
         let outcome = keys.into_iter().take(end).try_for_each(|key| self.close_key(&job, key, cx));

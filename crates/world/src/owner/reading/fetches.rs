@@ -87,7 +87,7 @@ impl Fetches {
                 Some(steps) => PeerMessage::FetchedChanges { fetch, view, steps, leased, electorate },
                 None => PeerMessage::Fetched { fetch, view, leased, electorate },
             };
-            if books.is_restoring && !crate::previous::lacks_archive(link.format) {
+            if books.is_restoring {
                 link.send(asker.node, PeerMessage::BeingRestored);
             }
             link.send(asker.node, answer);

@@ -144,7 +144,7 @@ impl Owner {
     /// Logs the turns of a handler that the log already has.
     fn log_changes(&mut self, handler: &mut Handler, cx: &mut Context) {
         let saved = &self.books.handlers.get(&handler.id).expect("it is durable").progress;
-        if crate::previous::logs_all_waits(cx.link.format) || !saved.waits.is_sorted_by_key(|wait| wait.ticket) {
+        if !saved.waits.is_sorted_by_key(|wait| wait.ticket) {
             return self.log_turns(handler, handler.progress.clone(), cx);
         }
         let (ended, mut begun) = changes(&saved.waits, &handler.progress.waits);
@@ -155,7 +155,7 @@ impl Owner {
         let mut progress = Progress { waits: begun, ..handler.progress.clone() };
         handler.progress.waits = waits;
         progress.claim.take_if(|_| keeps_claim);
-        let progress = self.with_ties(handler, progress, cx);
+        let progress = self.with_ties(handler, progress);
         let notes = Bytes::copy_from_slice(&handler.notes[handler.logged.notes()..]);
         handler.logged = Logged::UpTo(handler.notes.len());
         cx.link.witness.note_path(FastPath::ChangedWaits);

@@ -200,18 +200,6 @@ impl Host for TurnHost<'_> {
         self.progress.had_effect
     }
 
-    fn runs_refused_handlers(&self) -> bool {
-        crate::previous::runs_refused_handlers(self.cx.link.format)
-    }
-
-    fn lacks_ranks(&self) -> bool {
-        crate::previous::lacks_ranks(self.cx.link.format)
-    }
-
-    fn lacks_things(&self) -> bool {
-        crate::previous::lacks_things(self.cx.link.format)
-    }
-
     fn has_slept_anew(&self) -> bool {
         self.recall.has_slept_anew
     }

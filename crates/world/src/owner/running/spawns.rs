@@ -42,7 +42,7 @@ impl TurnHost<'_> {
     pub(super) fn look_at_spawns(&mut self, call: &Call) -> Option<Answered> {
         let (Waiting::Pauses, Call::Read { query, .. }) = (self.actions.waiting, call) else { return None };
         // A loop that spawns and reads needs a new turn before it meets the limit on spawns.
-        if self.actions.spawns > SPAWNS_PER_TURN / 2 || crate::previous::lacks_viewed_spawns(self.cx.link.format) {
+        if self.actions.spawns > SPAWNS_PER_TURN / 2 {
             return None;
         }
         // It is later than any version of an earlier object with that name.

@@ -8,8 +8,6 @@ use crate::context::Context;
 use crate::ledger::{Effect, SavedKey};
 use crate::owner::Owner;
 use crate::owner::books::outputs::Outgoing;
-use crate::owner::memory::budget::ROW_BYTES;
-use crate::previous::cannot_say_what_is_settled;
 use crate::table::PARTS;
 use crate::{PeerMessage, TradeId};
 use lanternfall_model::protocol::Reply;
@@ -21,8 +19,6 @@ use xxhash_rust::xxh3::xxh3_128;
 const HOLDER: u64 = 1 << 32;
 /// Every key has an end. This one is a century away.
 const LIFE_MS: u64 = 36_500 * 24 * 3_600_000;
-/// The life of a version whose coordinator cannot be asked.
-const UNASKED_LIFE_MS: u64 = 10 * 60 * 1_000;
 const VERSIONS_PER_QUESTION: usize = 4_096;
 
 /// The versions that this reign knows the ledger to have.
@@ -48,12 +44,11 @@ impl Owner {
         hold: u64,
         cx: &Context,
     ) {
-        let life_ms = if cannot_say_what_is_settled(cx.link.format) { UNASKED_LIFE_MS } else { LIFE_MS };
         let key = SavedKey {
             holder: HOLDER,
             slot: slot_of(id),
             fingerprint: slot_of(coordinator).into(),
-            expires_ms: self.books.now_ms + life_ms,
+            expires_ms: self.books.now_ms + LIFE_MS,
             outcome: Ok(Reply::Version(self.version_after(trade, id, hold))),
         };
         let hash = hash_of(trade, hold);
@@ -93,10 +88,6 @@ impl Owner {
         known.retain(|hash, _| self.books.keys.get(hash).is_some());
         let mut versions = Vec::from_iter(known.iter().map(|(hash, (slot, revision))| (*revision, *slot, *hash)));
         versions.sort_unstable();
-        if cannot_say_what_is_settled(cx.link.format) {
-            let excess = versions.len().saturating_sub(self.books.capacities.shard_bytes / 64 / ROW_BYTES);
-            return self.forget_versions(versions[..excess].iter().map(|(.., hash)| hash), cx);
-        }
         let mut by_shard = BTreeMap::<ShardId, Vec<(Slot, u128)>>::new();
         for (_, slot, hash) in versions {
             by_shard.entry(cx.link.routes.map().shard_at(slot).id).or_default().push((slot, hash));

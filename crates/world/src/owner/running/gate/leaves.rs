@@ -144,12 +144,12 @@ impl Owner {
     pub(super) fn word_on_callee(&mut self, id: &Name, name: &Name, engine: &mut Engine, cx: &mut Context) -> Word {
         let kind = self.books.objects.get(id).map(|object| object.kind);
         let Some(kind) = kind.filter(|kind| !self.has_other_version(id, *kind)) else { return Word::IsLeaf(false) };
-        if !crate::previous::lacks_reaches(cx.link.format) && self.begins_to_load_code_of(id, cx) {
+        if self.begins_to_load_code_of(id, cx) {
             return Word::Unloaded;
         }
         let (script, creator) = (self.loaded_code(kind, cx), &self.books.kinds[kind as usize].creator);
         // A call waits for the object's start, which may call back.
-        let may_be_brief = !crate::previous::lacks_reaches(cx.link.format) && !self.has_start_to_come(id);
+        let may_be_brief = !self.has_start_to_come(id);
         match script.as_ref().and_then(|script| engine.leaf(script, creator, name).0) {
             Some(Leaf::Brief) if may_be_brief => Word::IsBrief,
             leaf => Word::IsLeaf(matches!(leaf, Some(Leaf::Brief | Leaf::AwaitsNoLetter))),

@@ -151,11 +151,7 @@ impl Owner {
         let Waiting { frame, patch, actions } = turn;
         let is_inside = self.caller_of(handler.id, &handler.start, handler.progress.callers.as_deref()).is_some();
         let has_knocked_to_hold = handler.has_gate() && handler.knocking().is_some();
-        if crate::previous::lacks_reaches(cx.link.format)
-            || is_inside
-            || has_knocked_to_hold
-            || !handler.may_keep_reach(turn)
-        {
+        if is_inside || has_knocked_to_hold || !handler.may_keep_reach(turn) {
             return None;
         }
         let code = self.walk(turn, engine)?;
