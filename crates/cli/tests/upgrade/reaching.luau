@@ -12,6 +12,7 @@ end
 
 function hall.holds(self)
     count(self, "begun")
+    self.state.price = 4
     repeat
         world.sleep(300, { hold = true })
     until world.read(self.state.gate, { fresh = true }).state.open
@@ -20,7 +21,7 @@ end
 
 function hall.price(self)
     self.state.asked += 1
-    return 4
+    return self.state.price
 end
 
 function hall.admits_three(self)
@@ -32,7 +33,7 @@ function hall.admits_three(self)
 end
 
 function hall._admits(self, event)
-    world.write(event.args.desk, { entered = true })
+    world.write(event.args.desk, { set = { entered = true } })
     local price = world.call(event.args.vault, "price", nil, { timeout_ms = 60000 })
     book:set(event.args.seat, price)
     self.state.takings += price
@@ -48,7 +49,7 @@ end
 function hall.asks_and_sells(self)
     local desk, vault = self.state.desk, self.state.vault
     count(self, "begun")
-    world.write(`{desk}1`, { visited = true })
+    world.write(`{desk}1`, { set = { visited = true } })
     local price = world.call(vault, "price", nil, { timeout_ms = 60000 })
     world.trade({ with = vault, give = { gem = price } })
     world.after(10, "_sold")

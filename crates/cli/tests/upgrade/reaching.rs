@@ -32,8 +32,9 @@ pub fn begin(cluster: &Cluster, region: &str) {
     (1..=3).for_each(|n| drop(put(&id(&format!("booth{n}")), json!({}))));
     let state = json!({"gate": id("gate"), "vault": id("holds"), "desk": id("booth"), "asked": 0, "takings": 0});
     HANDLERS.iter().for_each(|handler| start_handler(cluster, "hall", &id(handler), handler, &state));
-    // Had one of the three held its object, the last would not have begun.
-    wait_for_state(cluster, &id("booth3"), "three reaches", |state| state["entered"] == true);
+    wait_for_state(cluster, &id("booth1"), "both writes", |state| state["entered"] == true && state["visited"] == true);
+    // A handler that held its object would keep this event out.
+    HANDLERS[1..].iter().for_each(|handler| assert_eq!(sit(cluster, &id(handler)), 1));
 
     put(&sitter(region), json!({}));
     put(&id("carver"), json!({"script": "hall"}));

@@ -198,9 +198,10 @@ fn start_again_and_fail_over(before_sleep: &str) {
         self.state.water = water - 1
         self.state.price = world.read(event.args, { fresh = true, timeout_ms = 20000 }).state.n
     end }";
-    // After the finish it would not begin.
-    let cluster = &mut Cluster::ready(Setup { formats: lanternfall_sim::rolling::OLDER, ..Setup::new(5, 1) });
-    let deploy = Op::RestoreScript { source: FARM.replace("BEFORE_SLEEP", before_sleep), is_unversioned: false };
+    let cluster = &mut Cluster::ready(Setup::new(5, 1));
+    // A deploy would refuse it, and so would its first turn if its tables lasted one turn.
+    let source = FARM.replace("BEFORE_SLEEP", before_sleep) + "\0keeps tables";
+    let deploy = Op::RestoreScript { source, is_unversioned: false };
     cluster.call(&script_object_id(OPERATOR, "farm"), deploy).unwrap();
     let (farm, market) = (cluster.id_on(1, "farm"), cluster.id_on(5, "market"));
     cluster.create(&farm, Some("farm"), json!({ "water": 5 }), &[]).unwrap();

@@ -6,7 +6,6 @@ use lanternfall_model::protocol::{Key, Op, Relay, Transfer};
 use lanternfall_model::{Code, Error, Items, MS, Name, OPERATOR, Principal, SECOND, script_object_id};
 use lanternfall_sim::Cluster;
 use lanternfall_sim::cluster::{RequestId, Setup, create_op, event_op};
-use lanternfall_sim::rolling::{NEWER, OLDER};
 use lanternfall_world::PeerMessage;
 use serde_json::json;
 
@@ -101,8 +100,8 @@ fn a_resend_gives_a_transfer_more_time() {
 
 /// Bug 6500.
 #[test]
-fn a_key_means_the_same_in_quotes_and_one_that_was_stored_with_them_still_settles() {
-    let mut cluster = Cluster::ready(Setup { formats: OLDER, ..Setup::new(5, 1) });
+fn a_key_means_the_same_in_quotes() {
+    let mut cluster = Cluster::ready(Setup::new(5, 1));
     cluster.deploy("till", "return { ring = function(self) self.state.n += 1 return self.state.n end }").unwrap();
     cluster.create("r:till", Some("till"), json!({ "n": 0 }), &[]).unwrap();
     let ring = |cluster: &mut Cluster, key: &str| {
@@ -111,10 +110,6 @@ fn a_key_means_the_same_in_quotes_and_one_that_was_stored_with_them_still_settle
         let request = cluster.submit(client, call);
         cluster.wait_for_result(request).unwrap()
     };
-    // Until the finish, the quotes are stored, as 0.3.0 needs them.
-    assert_eq!(["\"old\"", "old", "\"old\""].map(|key| ring(&mut cluster, key)), [1, 2, 1]);
-    crate::rolling::roll(&mut cluster, NEWER);
-    crate::rolling::finish(&mut cluster);
-    let keys = ["\"old\"", "old", "\"new\"", "new", "next", "\"next\""];
-    assert_eq!(keys.map(|key| ring(&mut cluster, key)), [1, 2, 3, 3, 4, 4]);
+    let keys = ["\"new\"", "new", "next", "\"next\""];
+    assert_eq!(keys.map(|key| ring(&mut cluster, key)), [1, 1, 2, 2]);
 }

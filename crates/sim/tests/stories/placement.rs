@@ -1,7 +1,6 @@
 //! Shards split and change places by what they cost, on real cores.
 
 use crate::returning::lines_with;
-use crate::rolling::{finish, roll};
 use crate::strangers::made_by;
 use lanternfall_client::Call;
 use lanternfall_model::protocol::{Admin, Op, Outcome};
@@ -9,7 +8,6 @@ use lanternfall_model::{
     Code, MAP_OBJECT, MS, Micros, Name, NodeId, Principal, Role, SECOND, Set, format_name, slot_of,
 };
 use lanternfall_sim::cluster::{Cluster, Crash, Setup, create_op, event_op};
-use lanternfall_sim::rolling::{NEWER, OLDER};
 use lanternfall_world::Resources;
 use serde_json::json;
 
@@ -219,14 +217,4 @@ fn handlers_still_wait_when_a_full_nodes_shards_have_found_new_homes() {
         relays.iter().for_each(|id| drop(cluster.event(id, "ask", json!(mills[0])).unwrap()));
     }
     assert!(!cluster.map().plan.homes.contains(&5) && (1..=4).any(|node| held(&cluster, node) > MEMORY / 2));
-}
-
-#[test]
-fn no_shard_is_split_by_hand_while_the_last_release_may_return() {
-    let mut cluster = Cluster::ready(Setup { formats: OLDER, ..Setup::new(4, 1) });
-    roll(&mut cluster, NEWER);
-    let error = isolate(&mut cluster, "stage").unwrap_err();
-    assert!(error.code == Code::Refused && error.message.contains("upgrade finish"), "{error}");
-    finish(&mut cluster);
-    isolate(&mut cluster, "stage").unwrap();
 }

@@ -1,11 +1,9 @@
 //! One object, 40 ms from its members, serves crowds whose handlers wait more than once. `bugs/reaches.test.luau` has the rule's cases.
 
-use crate::rolling::{finish, roll};
 use crate::world::{World, world_of};
 use lanternfall_client::Call;
 use lanternfall_model::{MS, Micros, Name, SECOND};
 use lanternfall_sim::cluster::{Crash, Fate, RequestId, create_op, event_op};
-use lanternfall_sim::rolling::{NEWER, OLDER};
 use lanternfall_sim::{Cluster, Setup};
 use lanternfall_world::PeerMessage;
 use serde_json::json;
@@ -138,18 +136,6 @@ fn each_of_three_thousand_open_handlers_ends_once_after_a_failover() {
     requests.into_iter().for_each(|request| _ = hall.cluster.wait(request).unwrap());
     assert_eq!(hall.cluster.field(&hall.id, "served"), json!(3_000));
     assert!(hall.members.clone().iter().step_by(97).all(|id| hall.cluster.field(id, "xp") == json!(1)));
-}
-
-#[test]
-fn handlers_go_one_at_a_time_until_the_finish_and_a_holder_outlasts_it() {
-    let mut hall = Hall::new(Setup { formats: OLDER, ..Setup::new(5, 1) }, 300);
-    roll(&mut hall.cluster, NEWER);
-    assert!(hall.serve("two_calls", 1, 12) > 2 * SECOND);
-    let queue = Vec::from_iter((1..30).map(|number| hall.ask("loop_writes", number, &[1, 2, 3, 4, 5, 6, 7, 8])));
-    hall.cluster.run_for(100 * MS);
-    finish(&mut hall.cluster);
-    queue.into_iter().for_each(|request| _ = hall.cluster.wait(request).unwrap());
-    assert!(hall.serve("two_calls", 1, 12) < SECOND);
 }
 
 #[test]

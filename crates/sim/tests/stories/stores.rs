@@ -7,8 +7,7 @@ use lanternfall_model::protocol::{Admin, Op, Reply};
 use lanternfall_model::stores::StoreQuery;
 use lanternfall_model::{Code, Items, MAP_OBJECT, MS, Name, Offer, SECOND};
 use lanternfall_sim::Cluster;
-use lanternfall_sim::cluster::{Crash, Setup, event_op, node_info};
-use lanternfall_sim::rolling::OLDER;
+use lanternfall_sim::cluster::{Crash, event_op, node_info};
 use serde_json::{Value as Json, json};
 use std::collections::BTreeMap;
 
@@ -104,17 +103,6 @@ fn a_handler_that_has_paid_for_its_rank_ends_once_with_it_after_a_failover() {
     cluster.crash(1, Crash::PowerLoss);
     assert_eq!(cluster.wait_for_result(reward), Ok(json!([3, 2])));
     assert_eq!((cluster.count(&player, "apple"), cluster.count(&id, "apple")), (3, 97));
-}
-
-#[test]
-fn ranks_wait_for_the_finish_of_an_upgrade() {
-    let mut cluster = Cluster::ready(Setup { formats: OLDER, ..Setup::new(5, 1) });
-    cluster.deploy("vault", include_str!("stores.luau")).unwrap();
-    make(&mut cluster, "r:vault");
-    for rank in [json!(["ahead", 1]), json!(["top", 1, 1])] {
-        assert_eq!(run(&mut cluster, "r:vault", json!([["set", "a", 1], rank])), Err(Code::Refused));
-    }
-    assert_eq!(run(&mut cluster, "r:vault", json!([["top", 1]])), Ok(json!([""])));
 }
 
 #[test]

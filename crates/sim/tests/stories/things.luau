@@ -121,17 +121,6 @@ function chair.report(self: Self, event: Event)
     self.state[self.owner or "nobody"] = "reported"
 end
 
-function chair.try_id(_self: Self, event: Event): { string }
-    local codes = {}
-    for _ = 1, 2 do
-        local _, refusal: any = pcall(world.write, event.args, { add = { n = 1 } })
-        table.insert(codes, refusal.code)
-        world.mint("dust", { count = 1 })
-        world.sleep(20000, { hold = false })
-    end
-    return codes
-end
-
 function chair.shout(self: Self)
     self.state.scratch = world.now()
     world.sleep(3000)

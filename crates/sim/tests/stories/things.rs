@@ -1,7 +1,6 @@
 //! Things, which players own, and the regions in which creators may build.
 
 use crate::restore::{back_up, restored};
-use crate::rolling::{finish, roll};
 use crate::world::{World, seeds, world, world_of};
 use lanternfall_client::Call;
 use lanternfall_client::session::{Event, RegionUpdate};
@@ -9,11 +8,9 @@ use lanternfall_model::items::is_named_by;
 use lanternfall_model::presence::{Placing, Regions};
 use lanternfall_model::protocol::{Admin, Create, Key, Op, Reply, Supply, Transfer, Write};
 use lanternfall_model::things::{Packing, Placement, thing_id};
-use lanternfall_model::tokens::{TokenHolder, TokenRequest, TokenRole};
 use lanternfall_model::{Code, Items, MAP_OBJECT, MS, Name, Offer, Packed, Principal, Role, SECOND};
 use lanternfall_sim::Cluster;
 use lanternfall_sim::cluster::{ClientIndex, Crash, Setup, create_op, event_op};
-use lanternfall_sim::rolling::{NEWER, OLDER};
 use lanternfall_world::PeerMessage;
 use serde_json::{Value as Json, json};
 use std::collections::BTreeSet;
@@ -417,39 +414,4 @@ fn a_handler_that_ends_after_the_suspension_sends_no_emit_from_a_hidden_attachme
         let is_emit = |event: &Event| matches!(event, Event::Region { update: Ok(RegionUpdate::Emit { .. }), .. });
         assert_eq!(cluster.followed(server).iter().filter(|it| is_emit(&it.1)).count(), 1);
     }
-}
-
-#[test]
-fn until_an_upgrade_is_finished_creators_attach_and_nothing_is_placed() {
-    let cluster = &mut Cluster::ready(Setup { formats: OLDER, ..Setup::new(5, 1) });
-    furnish(cluster);
-    let (item, wren) = (buy(cluster, "ada", json!(null)), client(cluster, Role::Creator, "wren", None));
-    assert_eq!(place(cluster, "ada", &item, None), Err(Code::Refused));
-    ask(cluster, wren, Call::new("ada:worn.hud", create_op(None, json!({}), &[]))).unwrap();
-    // A node of 0.3.0 would take a creator's regions for a game server's, so the gateway asks this first.
-    let allowed = [Regions::UNSCOPED, Regions::of(["wren-*"]).unwrap()].map(|regions| {
-        let holder = TokenHolder { role: TokenRole::Creator, name: "wren".into(), regions };
-        let making = Admin::Tokens(TokenRequest::Make { holder, asker: None, signer: 0 });
-        Op::Admin(Box::new(making)).check_format(cluster.map().format).map_err(|error| error.code)
-    });
-    assert_eq!(allowed, [Ok(()), Err(Code::Refused)]);
-}
-
-#[test]
-fn a_script_is_refused_a_things_id_until_the_finish_and_so_is_its_replay() {
-    let cluster = &mut Cluster::ready(Setup { formats: OLDER, ..Setup::new(5, 1) });
-    furnish(cluster);
-    roll(cluster, NEWER);
-    let call = Call::new(SHOP, event_op("try_id", json!("a:b~c"), None, None));
-    let trying = cluster.submit(0, call.timeout_ms(60_000));
-    cluster.run_for(SECOND);
-    finish(cluster);
-    for _ in 0..2 {
-        let owner = cluster.owner_of(SHOP).unwrap();
-        cluster.crash(owner, Crash::Kill);
-        cluster.run_for(SECOND);
-        cluster.start(owner);
-        cluster.run_for(20 * SECOND);
-    }
-    assert_eq!(cluster.wait_for_result(trying), Ok(json!(["invalid", "not_found"])));
 }
