@@ -8,6 +8,7 @@ One page for each design decision: the problem, the options with their numbers, 
 - [Which family of design](design-family.md): one owner for each object, and replicas whose age is vouched for
 - [Exactly once](exactly-once.md), and [which refusals a key keeps](kept-refusals.md)
 - [Errors' causes](causes-of-errors.md)
+- [Shortages and clocks](shortages-and-clocks.md): no shared limit or queue ends a paid handler
 - [Folders in a format that is no longer written](earlier-formats.md)
 - [A quicker first run, and quicker tests](quick-loop.md)
 - [The owner's rooms](rooms.md): why calls pointed up, and why it is still large

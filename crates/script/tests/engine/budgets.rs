@@ -2,7 +2,7 @@
 
 use crate::rig::*;
 use lanternfall_model::Code;
-use lanternfall_script::{Engine, TurnEnd, budget, compile};
+use lanternfall_script::{Engine, Shortage, TurnEnd, budget, compile};
 use serde_json::json;
 use std::sync::atomic::{AtomicI64, AtomicU64, Ordering};
 
@@ -74,32 +74,32 @@ fn a_pause_of_the_process_at_any_moment_fails_no_script() {
 }
 
 #[test]
-fn one_creators_waiting_handlers_cannot_take_the_nodes_memory() {
+fn one_creators_waiting_handlers_are_short_before_they_take_the_nodes_memory() {
     let mut rig = Rig::new("local big = table.create(60000, 0); world.sleep(1); return #big", json!({}));
     rig.host.creator = "hog";
     let mut held = Vec::new();
-    let refusal = loop {
-        match rig.start() {
-            Step::Waits(handler) => held.push(handler),
-            other => break other.outcome(),
+    let shortage = loop {
+        let handler = held.push_mut(rig.start().waits());
+        if let Some(shortage) = handler.shortage() {
+            break shortage;
         }
     };
-    assert_error(refusal, Code::Limit, "a creator's waiting handlers");
+    assert_eq!(shortage, Shortage::Memory { of_node: false, is_reserve_full: false });
     assert!(held[0].heap_bytes() > 960_000);
     assert!(rig.engine.heap_bytes() < budget::CREATOR_HELD_BYTES * 5 / 4);
     rig.host.creator = "neighbour";
-    assert_eq!(rig.run().unwrap(), 60_000);
+    assert_eq!(held.push_mut(rig.start().waits()).shortage(), None);
 
     let peak = rig.engine.heap_bytes();
     held.into_iter().for_each(|handler| rig.engine.discard(handler));
     while rig.engine.collect() {}
     assert!(rig.engine.heap_bytes() < peak / 20, "{} of {peak}", rig.engine.heap_bytes());
     rig.host.creator = "hog";
-    assert_eq!(rig.run().unwrap(), 60_000);
+    assert_eq!(rig.start().waits().shortage(), None);
 }
 
 #[test]
-fn handlers_that_share_a_vm_cannot_fill_it_with_strings() {
+fn handlers_that_share_a_vm_are_short_before_they_fill_it_with_strings() {
     let body =
         "world.sleep(1); local t = {}; for i = 1, event.args do t[i] = tostring(math.random()) end; world.sleep(1)";
     let mut rig = Rig::new(body, json!({}));
@@ -108,10 +108,15 @@ fn handlers_that_share_a_vm_cannot_fill_it_with_strings() {
         rig.start().waits()
     });
     rig.host.creator = "hog";
-    let _held = rig.resume(first, 0).waits();
-    assert_error(rig.resume(second, 0).outcome(), Code::Limit, "start together");
+    let [first, second] = [first, second].map(|handler| rig.resume(handler, 0).waits());
+    assert_eq!([first.shortage(), second.shortage()], [None, Some(Shortage::Strings)]);
+    rig.engine.discard(second);
     rig.host.creator = "neighbour";
-    rig.resume(neighbour, 0).waits();
+    assert_eq!(rig.resume(neighbour, 0).waits().shortage(), None);
+    rig.host.waiting.clear();
+    rig.event.args = packed(json!(60_000));
+    let newcomer = rig.start().waits();
+    assert_eq!(rig.resume(newcomer, 0).waits().shortage(), None, "it has started in the full VM");
 }
 
 #[test]

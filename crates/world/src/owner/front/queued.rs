@@ -4,24 +4,29 @@
 //! than that for the calls that it has taken, and their handlers may have been paid. So a letter's time starts anew whenever its
 //! line *moves*, which this shard sees by comparing who waits now with who did at its last report:
 //!
-//! - Someone has had a turn, perhaps the letter itself. A creator's queue always moves.
+//! - Someone has had a turn, perhaps the letter itself. A creator's queue always moves, also for a callee that waits there to go on.
+//! - The letter waits for its object's start, which has not failed, or behind sends that a ban has paused.
 //! - The line is held up only by a wait for room, or by a call in another line that moves. Such word grows older with each step,
 //!   so no circle of callers can keep it alive.
 
 use crate::context::Context;
+use crate::ledger::Awaited;
 use crate::owner::Owner;
 use crate::owner::front::lending::WaitingCall;
+use crate::owner::memory::shortage::PATIENCE_MS;
 use crate::owner::running::drafts::Obstacle;
 use crate::owner::running::gate::InLine;
 use crate::owner::running::handlers::Handler;
 use crate::owner::running::turn::Turn;
-use crate::owner::schedule::lanes::Bar;
+use crate::owner::schedule::lanes::{Bar, LaneId};
 use crate::owner::schedule::lines::Line;
 use crate::owner::schedule::queue::Work;
 use crate::request::Caller;
 use crate::sessions::Address;
+use crate::tickets::{RUN_AGAIN, SALE};
 use crate::{PeerMessage, Queued};
-use lanternfall_model::{MS, Map, Micros, Name};
+use lanternfall_model::{MS, Map, Micros, Name, Set};
+use lanternfall_script::Ticket;
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
@@ -67,10 +72,12 @@ type Waiters = Map<Waiter, Option<u64>>;
 pub struct Reports {
     last: Micros,
     last_waiters: Waiters,
+    /// The handlers that were in their creators' queues, with the calls for which they had been woken.
+    last_woken: Set<(u64, Ticket)>,
 }
 
 fn places_kept_by(handler: &Handler) -> impl Iterator<Item = Place> {
-    let gate = (handler.progress.claim.is_some() || handler.has_gate()).then_some(Place::Gate);
+    let gate = (handler.progress.claim.is_some() || handler.has_gate() || handler.start.is_init).then_some(Place::Gate);
     handler.progress.locks.iter().cloned().map(Place::Lock).chain(gate)
 }
 
@@ -92,13 +99,13 @@ impl Owner {
         (self.front.reports.last, self.memory.waiting.has_urgent_word) = (cx.link.now, false);
         let late = cx.link.now.saturating_sub(INTERVAL);
         let queued = self.schedule.queues.awake().flat_map(|queue| queue.requests_if_late(late));
-        let mut words = Vec::from_iter(queued.map(|job| (self.who(&InLine::Request(job)), Queued::default())));
+        let mut words = Vec::from_iter(queued.map(|job| (self.who(&InLine::Request(job)), Queued::MOVING)));
         let waiters = self.waiters();
-        let mut moved = self.pass_words_on(&waiters, &mut words);
+        let mut moved = self.pass_words_on(&waiters, &mut words, cx.link.now);
         for (gone, due_ms) in std::mem::take(&mut self.front.reports.last_waiters) {
             if !waiters.contains_key(&gone) && due_ms.is_none_or(|due_ms| due_ms > self.books.now_ms) {
-                words.push((gone.who, Queued::default()));
-                moved.entry(gone.line).or_default().merge(Queued::default());
+                words.push((gone.who, Queued::MOVING));
+                moved.entry(gone.line).or_default().merge(Queued::MOVING);
             }
         }
         for Waiter { line: line @ (object, place), who } in waiters.keys() {
@@ -106,6 +113,7 @@ impl Owner {
                 Place::Parked(Line::Lane(lane)) if self.schedule.lanes.has_bar(*lane, Bar::Room) => {
                     Some(&Queued::FOR_ROOM)
                 }
+                Place::Parked(Line::Lane(lane)) if self.is_lane_behind_ban(*lane, object) => Some(&Queued::MOVING),
                 Place::Parked(_) => moved.get(line).or_else(|| moved.get(&(object.clone(), Place::Gate))),
                 _ => moved.get(line),
             };
@@ -128,14 +136,22 @@ impl Owner {
 
     /// Word of a handler's wait goes for its caller, and for the lines that it holds up. If one in such a line has a lock,
     /// it goes on to that lock's line.
-    fn pass_words_on(&mut self, waiters: &Waiters, words: &mut Vec<(Who, Queued)>) -> Map<(Name, Place), Queued> {
+    fn pass_words_on(
+        &mut self,
+        waiters: &Waiters,
+        words: &mut Vec<(Who, Queued)>,
+        now: Micros,
+    ) -> Map<(Name, Place), Queued> {
         let (mut moved, mut locks) = (Map::<_, Queued>::default(), Vec::new());
-        if !self.letters.words.take_news() && self.memory.waiting.short.total() == 0 {
+        let mut moving = self.handlers_in_late_queues();
+        moving.extend(self.awaited_starts(waiters, now));
+        if !self.letters.words.take_news() && self.memory.waiting.short.total() == 0 && moving.is_empty() {
             return moved;
         }
         let (mut told, mut keepers) = (Vec::new(), Map::default());
         for handler in self.running.handlers.by_id.values() {
-            if let Some(word) = self.word_to_pass_on(handler) {
+            if let Some(word) = self.word_to_pass_on(handler).or(moving.contains(&handler.id).then_some(Queued::MOVING))
+            {
                 words.push((self.who(&InLine::Handler(handler)), word));
                 told.push((handler, word));
             }
@@ -161,6 +177,38 @@ impl Owner {
         }
         locks.into_iter().for_each(|(key, moved_ms)| self.note_move_of_lock(key, moved_ms));
         moved
+    }
+
+    /// Those that have been in their creators' queues since the last report.
+    fn handlers_in_late_queues(&mut self) -> Set<u64> {
+        let of_queues =
+            self.schedule.queues.awake().flat_map(|queue| {
+                queue.resumes.iter().copied().chain(queue.preempted.map(|handler| (handler, RUN_AGAIN)))
+            });
+        let woken = Set::from_iter(of_queues.filter(|(_, ticket)| *ticket != SALE));
+        let earlier = std::mem::replace(&mut self.front.reports.last_woken, woken);
+        earlier.intersection(&self.front.reports.last_woken).map(|(handler, _)| *handler).collect()
+    }
+
+    /// The starts that letters wait for, if they sleep, run, or wait for a call whose own clock runs. A start whose call has had
+    /// word passes only that on, so it cannot keep a circle alive. A stranger's start could sleep for weeks, so this has a bound.
+    fn awaited_starts(&self, waiters: &Waiters, now: Micros) -> Vec<u64> {
+        let letters = waiters.keys().filter(|it| matches!(it.who, Who::Letter(..)));
+        let closed = letters.filter(|it| matches!(it.line.1, Place::Parked(_))).map(|it| &it.line.0);
+        let closed = Set::from_iter(closed.filter(|id| self.schedule.queues.is_parked(*id)));
+        let starts = closed.into_iter().filter(|id| self.books.start_timer(id).is_none());
+        let is_moving = |start: &&Handler| {
+            start.obstacle().is_none()
+                && !start.progress.waits.iter().any(|wait| matches!(wait.on, Awaited::Lock(_)))
+                && now < start.timeline.arrived + PATIENCE_MS * MS
+        };
+        let starts = starts.filter_map(|id| self.running.handlers.by_id.get(&self.unfinished_start(id)?));
+        starts.map(Box::as_ref).filter(is_moving).map(|start| start.id).collect()
+    }
+
+    /// Whether its letters wait for logged sends, which wait for a ban to be lifted.
+    fn is_lane_behind_ban(&self, lane: LaneId, object: &Name) -> bool {
+        self.schedule.lanes.is_behind_logged_send(lane) && self.check_unbanned(object).is_err()
     }
 
     /// Only a write or a call has a depth.
@@ -227,7 +275,7 @@ impl Owner {
                 .deferred
                 .iter()
                 .flat_map(|it| it.calls())
-                .map(|seq| (Who::Letter((*id, seq, None), 1), Queued::default()))
+                .map(|seq| (Who::Letter((*id, seq, None), 1), Queued::MOVING))
         });
         let mut by_channel = BTreeMap::<u64, BTreeMap<u64, Queued>>::new();
         for (who, word) in words.into_iter().chain(deferred) {

@@ -139,6 +139,7 @@ impl Owner {
             self.log_changes(handler, cx);
             self.books.rest_on(handler.rests_on.get());
         }
+        handler.shed_frame_if_short(cx);
     }
 
     /// Logs the turns of a handler that the log already has.

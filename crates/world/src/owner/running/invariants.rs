@@ -216,8 +216,11 @@ impl Owner {
             });
             invariant!(findings, "a live trade's handler knows of it", is_known, "trade {number} of {object}");
         }
-        // One that waits for room has dropped its trades, and asks anew afterwards.
-        let is_active = |it: &&Handler| !idle.contains(&it.id) && it.obstacle() != Some(Obstacle::Room);
+        // One whose turn is undone may have dropped its trades, and asks anew afterwards.
+        let has_dropped = |it: &Handler| {
+            it.obstacle().is_some() && it.progress.waits.iter().all(|it| number_of(&it.on).is_none() || !it.is_timed)
+        };
+        let is_active = |it: &&Handler| !idle.contains(&it.id) && !has_dropped(it);
         for handler in self.running.handlers.by_id.values().map(Box::as_ref).filter(is_active) {
             let are_live = awaited(handler).into_iter().all(|it| self.trades.handler_of(it) == Some(handler.id));
             invariant!(findings, "an awaited trade is live", are_live, "{handler}");

@@ -161,6 +161,10 @@ impl Lanes {
         self.without_room.next().is_some()
     }
 
+    pub fn is_behind_logged_send(&self, lane: LaneId) -> bool {
+        self.behind_logged_sends.contains_key(&lane)
+    }
+
     pub fn has_had_crowd(&self, lane: LaneId) -> bool {
         self.crowds.iter().any(|crowds| crowds.contains(&lane))
     }

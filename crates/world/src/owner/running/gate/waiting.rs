@@ -352,9 +352,10 @@ impl Owner {
         let (mut insists, mut knocks_long) = (false, false);
         if let Some(id) = handler {
             let mut handler = self.running.handlers.by_id.remove(&id).expect("just seen");
+            let awaits_target = blocker == Blocker::Answer && handler.inquiry().is_some();
             let seat = &mut handler.draft.as_mut().expect("it waits").seat;
             seat.was_stranded |= is_stranded;
-            alarms[0] = seat.run_time(blocker == Blocker::Answer, now_ms);
+            alarms[0] = seat.run_time(awaits_target, now_ms);
             let waited_ms = now_ms - *seat.in_line_since_ms.get_or_insert(now_ms);
             insists = blocker != Blocker::Answer && waited_ms >= YIELDING_MS && handler.dropped_at_ms().is_none();
             if blocker == Blocker::Answer
@@ -457,7 +458,10 @@ impl Owner {
 
     /// Has a handler in the line run again, whatever it waits for.
     pub(in crate::owner) fn wake_waiter(&mut self, id: u64) {
-        if self.running.handlers.by_id.get(&id).is_some_and(|handler| handler.obstacle() == Some(Obstacle::Gate)) {
+        let waiter = self.running.handlers.by_id.get_mut(&id);
+        if let Some(handler) = waiter.filter(|handler| handler.obstacle() == Some(Obstacle::Gate)) {
+            // The wait in its creator's queue is not its target's fault.
+            handler.draft().seat.run_time(false, self.books.now_ms);
             self.wake(id, RUN_AGAIN);
         }
     }
