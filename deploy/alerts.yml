@@ -46,7 +46,7 @@ groups:
         expr: max(lanternfall_archive_age_seconds) > 900
         for: 1m
         labels: { severity: page }
-        annotations: { summary: "The newest moment that can be restored is over 15 minutes old. See that every part of `lanternfall archive` runs." }
+        annotations: { summary: "The newest moment that can be restored is over 15 minutes old, or there is none. See that every part of `lanternfall archive` runs." }
       - alert: LanternfallUpgradeNotEnded
         expr: count(count by (version, commit) (lanternfall_build_info)) > 1
         for: 1d

@@ -13,3 +13,8 @@ const _: () =
 pub fn backup_format(format: Format) -> u32 {
     if format <= PREVIOUS { 8 } else { lanternfall_model::backup::file::FORMAT }
 }
+
+/// Format 9 has one mark for all archives, so a shard drops no row for having been read, and only those past its bound.
+pub fn knows_one_archive(format: Format) -> bool {
+    format <= PREVIOUS
+}

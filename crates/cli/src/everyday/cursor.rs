@@ -68,7 +68,7 @@ pub fn landmark_path(cursor: &Path) -> PathBuf {
 pub fn read(path: &Path) -> anyhow::Result<Option<u64>> {
     let number = || match fs::read_to_string(path) {
         Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
-        text => anyhow::Ok(Some(text?.trim().parse()?)),
+        text => anyhow::Ok(Some(text?.trim_start_matches('\u{feff}').trim().parse()?)),
     };
     draft_beside(path).with_context(|| format!("cannot write {}", path.display()))?;
     number().with_context(|| format!("{} is no cursor", path.display()))

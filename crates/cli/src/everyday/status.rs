@@ -135,7 +135,11 @@ fn show_nodes(mut nodes: Vec<Node>, machines: &[MachineLoad], shards_wait: bool,
         say("a restore has not finished, so the cluster serves no object");
     }
     if let Some(age_s) = nodes.iter().filter_map(|node| node.archive_age_s).reduce(f64::min) {
-        say(format_args!("the archive's newest moment that can be restored is {age_s:.0} s old"));
+        // An archive with no backup gives the start of 1970 as its newest moment.
+        match age_s < 1e9 {
+            true => say(format_args!("the archive's newest moment that can be restored is {age_s:.0} s old")),
+            false => say("the archive has no backup that can be restored"),
+        }
     }
     if let Some(warning) = describe_crowding(&nodes) {
         say(warning);

@@ -23,7 +23,7 @@ const SMITH: &str = r#"return { forge = function() return world.mint("sword", { 
 
 /// A run of `lanternfall archive`, which is killed when this is dropped.
 pub struct Archiver {
-    child: Child,
+    pub child: Child,
     taken: mpsc::Receiver<Value>,
 }
 
@@ -71,7 +71,7 @@ pub fn json_lines(output: &Output) -> Vec<Value> {
     str::from_utf8(&output.stdout).unwrap().lines().map(|line| serde_json::from_str(line).unwrap()).collect()
 }
 
-fn try_audit(dir: &Path, options: &[&str]) -> Output {
+pub fn try_audit(dir: &Path, options: &[&str]) -> Output {
     lanternfall().arg("audit").arg(dir).args(options).output().unwrap()
 }
 
@@ -83,7 +83,7 @@ pub fn audit(dir: &Path, options: &[&str]) -> Vec<Value> {
 }
 
 /// Makes this many thousand rows in the region's shard.
-async fn churn(cluster: &Cluster, region: &str, thousands: usize) {
+pub async fn churn(cluster: &Cluster, region: &str, thousands: usize) {
     const CHURNERS: usize = 20;
     let name = |side: &str, number: usize| format!("{region}:{side}-with-a-long-name-{}", number % CHURNERS);
     cluster.ok(1, "PUT", "/v1/scripts/churn", CHURN);
@@ -124,7 +124,10 @@ async fn audit_follows_a_sword_whose_rows_its_shard_has_long_dropped() {
 
     churn(&cluster, "town", 200).await;
     assert!(recent()["transfers"] == json!([]) && recent()["since_ms"].as_u64() > moved_ms, "{}", recent());
-    wait_for("every row", || (audit(dir.path(), &["--item", "pebble"]).len() == 200 * 1_001).then_some(()));
+    let has_every_row = |output: Output| output.status.success() && json_lines(&output).len() == 200 * 1_001;
+    wait_for("every row", || has_every_row(try_audit(dir.path(), &["--item", "pebble"])).then_some(()));
+    drop(archiver);
+    archive_once(&cluster, dir.path(), &[]);
     let rows = audit(dir.path(), &["--item", &sword]);
     let mint = json!({ "id": "town:smith", "with": "$supply", "gave": {}, "got": { &sword: 1 }, "properties": { &sword: { "edge": 7 } } });
     assert!(mint.as_object().unwrap().iter().all(|(field, value)| rows[0][field] == *value), "{}", rows[0]);
@@ -136,18 +139,27 @@ async fn audit_follows_a_sword_whose_rows_its_shard_has_long_dropped() {
     assert_eq!(moves("gave"), Vec::from_iter(holders.windows(2).map(|pair| [pair[0], pair[1]])));
     assert_eq!(moves("got"), Vec::from_iter(holders.windows(2).map(|pair| [pair[1], pair[0]])));
     assert_eq!(audit(dir.path(), &["--item", "wren/sword"]).len(), rows.len() + 1);
-    assert_eq!(audit(dir.path(), &["--item", "wren/sw"]).len() + audit(dir.path(), &["--object", "ad"]).len(), 0);
+    for unknown in [["--item", "wren/sw"], ["--object", "ad"]] {
+        let output = try_audit(dir.path(), &unknown);
+        assert!(
+            output.stdout.is_empty() && String::from_utf8_lossy(&output.stderr).contains("not_found"),
+            "{output:?}"
+        );
+    }
     assert_eq!(audit(dir.path(), &["--object", "ada", "--since", "2020-01-01T00:00:00+02:00"]).len(), 2);
     assert_eq!(audit(dir.path(), &["--object", "ada", "--until", "2020-01-01T00:00:00Z"]).len(), 0);
 
-    drop(archiver);
     let file = fs::read_dir(dir.path().join("history")).unwrap().map(|it| it.unwrap().path()).min().unwrap();
     flip_a_bit(&file);
     let output = try_audit(dir.path(), &["--item", &sword]);
-    assert!(output.stdout.is_empty() && String::from_utf8_lossy(&output.stderr).contains("is damaged"), "{output:?}");
+    assert!(
+        output.status.code() == Some(1) && String::from_utf8_lossy(&output.stderr).contains("is damaged"),
+        "{output:?}"
+    );
+    assert!(json_lines(&output).iter().all(|row| rows.contains(row)), "{output:?}");
 }
 
-fn flip_a_bit(path: &Path) {
+pub fn flip_a_bit(path: &Path) {
     let mut bytes = fs::read(path).unwrap();
     let middle = bytes.len() / 2;
     bytes[middle] ^= 4;
@@ -251,7 +263,7 @@ async fn a_stopped_archiver_costs_a_gap_that_audit_names_and_delays_no_trade() {
     assert_eq!(audit(dir.path(), &["--object", &far]).len(), 1);
 }
 
-fn backups_in(dir: &Path) -> Vec<PathBuf> {
+pub fn backups_in(dir: &Path) -> Vec<PathBuf> {
     BTreeSet::from_iter(fs::read_dir(dir.join("backups")).unwrap().map(|it| it.unwrap().path())).into_iter().collect()
 }
 

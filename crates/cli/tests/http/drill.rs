@@ -1,6 +1,6 @@
 //! A site is lost under load, and comes back from its archive alone.
 
-use crate::archive::{Archiver, audit, with};
+use crate::archive::{Archiver, json_lines, try_audit, with};
 use crate::backup::{command, succeed};
 use crate::cluster::{Cluster, wait_for};
 use crate::library::connect;
@@ -182,5 +182,8 @@ fn a_world_whose_every_disk_is_destroyed_comes_back_from_its_archive_as_of_any_o
         assert!(unix_ms <= at_ms && held <= 1 + acknowledged_by(unix_ms + 1), "it holds something later than {at}");
         assert!(held >= acknowledged_by(at_ms - 2_000 * INTERVAL_S), "as of {at}, it lacks more than two intervals");
     }
-    assert!(audit(dir.path(), &["--object", "city:bank"]).len() > 10);
+    // The archiver may have been behind in that shard when the site was lost.
+    let output = try_audit(dir.path(), &["--object", "city:bank"]);
+    assert!(output.status.success() || String::from_utf8_lossy(&output.stderr).contains("ends at"), "{output:?}");
+    assert!(json_lines(&output).len() > 10);
 }

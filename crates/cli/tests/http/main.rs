@@ -4,11 +4,13 @@
 mod cluster;
 
 mod archive;
+mod archive_folder;
 mod avatars;
 mod backup;
 mod batches;
 mod builds;
 mod bulk;
+mod clocks;
 mod commands;
 mod crashes;
 mod creators;
@@ -21,6 +23,7 @@ mod descriptors;
 mod diagnosis;
 mod doubts;
 mod drill;
+mod erasures;
 mod failed;
 mod faithful;
 mod frames;

@@ -24,6 +24,12 @@ use serde::{Deserialize, Serialize};
 /// The first and the last of a range.
 pub type Slots = (Slot, Slot);
 
+pub const ALL_SLOTS: Slots = (0, Slot::MAX);
+/// A range with no slot in it.
+pub const NO_SLOTS: Slots = (1, 0);
+/// The time of the newest moment that can be restored, while an archiver has begun and there is none.
+pub const NEVER_MS: u64 = 1;
+
 /// The slots that are in both ranges.
 pub fn overlap(one: Slots, other: Slots) -> Option<Slots> {
     Some((one.0.max(other.0), one.1.min(other.1))).filter(|(first, last)| first <= last)
@@ -49,6 +55,10 @@ pub enum Ask {
     Attend(Attendance),
     /// That of the request's object, in `Reply::Count`.
     StateVersion,
+    /// As `Begin`, for one of several archives. Since format 10.
+    BeginFor { reader: u64 },
+    /// As `Rows`, for one of several archives. Since format 10.
+    RowsFor { reader: u64, slots: Slots, after: u64 },
 }
 
 impl Ask {
@@ -92,7 +102,7 @@ pub struct Rows {
     pub lost_until_ms: Option<u64>,
     /// Oldest first.
     pub rows: Vec<Row>,
-    /// Where the next page begins.
+    /// Where the next page begins. No later row has an earlier time, unless a clock goes back.
     pub through: Mark,
     /// The shard has no later rows yet.
     pub is_last: bool,

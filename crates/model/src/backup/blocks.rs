@@ -11,6 +11,8 @@ use xxhash_rust::xxh3::{Xxh3, xxh3_64};
 
 /// A block ends with the line that takes it past this.
 pub const BLOCK_BYTES: u64 = 1 << 20;
+/// Far more than any record has.
+const LINE_BYTES: u64 = 256 << 20;
 
 /// Where a block lies.
 #[derive(Clone, Copy)]
@@ -86,7 +88,9 @@ impl<R: Read> Scanner<R> {
     fn next_block(&mut self) -> io::Result<Option<Block>> {
         let mut bytes = Vec::with_capacity(BLOCK_BYTES as usize * 9 / 8);
         (&mut self.input).take(BLOCK_BYTES).read_to_end(&mut bytes)?;
-        self.input.read_until(b'\n', &mut bytes)?;
+        if (&mut self.input).take(LINE_BYTES).read_until(b'\n', &mut bytes)? as u64 == LINE_BYTES {
+            return Err(invalid("the backup is damaged: it has a line that is longer than any record".into()));
+        }
         if bytes.is_empty() {
             return Ok(None);
         }

@@ -38,6 +38,9 @@ pub struct Header {
     /// The time before which some shard's history may lack rows. Since format 8.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub history_since_ms: Option<u64>,
+    /// The id of the world that it is of. Version 0.4.0 did not write it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub world: Option<u32>,
 }
 
 /// Whether it looks like a backup of any format, whole or not.

@@ -308,6 +308,12 @@ impl<F: Read + Seek + Send> Restore<F> {
         to_every_shard(map, |slots| Backup::Archive(Ask::Restore { slots, history_since_ms }))
     }
 
+    /// For a world that was archived, whose newest moment that can be restored is this one until it is archived again.
+    pub fn age_of_archive(&self, map: &ShardMap) -> Vec<Request> {
+        let unix_ms = self.header.unix_ms.try_into().unwrap_or(0);
+        to_every_shard(map, |_| Backup::Archive(Ask::Restorable { revision: 0, unix_ms }))
+    }
+
     /// A part's stages pause at each meeting. This goes on, and says what all the parts must first have ended.
     pub fn pass_meeting(&mut self) -> Option<archive::Stage> {
         let &Step::Meeting(stage) = self.steps.front()? else { return None };

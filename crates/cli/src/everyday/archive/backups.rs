@@ -24,6 +24,9 @@ pub struct Manifest {
     pub parts: u16,
     /// The time of the backup that it is an increment of.
     pub after_ms: Option<u64>,
+    /// The cluster's usual and latest time at the cut. They differ from the backup's own by more than a moment only if a clock
+    /// is wrong, or has been.
+    pub clocks_ms: Option<(u64, u64)>,
 }
 
 /// What the parts need to read the shards, and what a restore needs beside those.
@@ -63,12 +66,15 @@ pub struct Backup {
     pub folder: PathBuf,
 }
 
+/// The time that a backup's folder is named for.
+pub fn time_of(name: &str) -> Option<u64> {
+    let time = jiff::civil::DateTime::strptime(NAME, name).ok()?.to_zoned(jiff::tz::TimeZone::UTC).ok()?;
+    time.timestamp().as_millisecond().try_into().ok()
+}
+
 /// Oldest first, whether they count or not.
 pub fn list(folder: &Folder) -> Result<Vec<Backup>> {
-    let time_of =
-        |name: String| jiff::civil::DateTime::strptime(NAME, name).ok()?.to_zoned(jiff::tz::TimeZone::UTC).ok();
-    let times = names_in(&folder.backups())?.into_iter().filter_map(time_of);
-    Ok(times.filter_map(|time| Some(Backup::at(folder, time.timestamp().as_millisecond().try_into().ok()?))).collect())
+    Ok(names_in(&folder.backups())?.iter().filter_map(|name| Some(Backup::at(folder, time_of(name)?))).collect())
 }
 
 impl Backup {
@@ -101,6 +107,12 @@ impl Backup {
 
     pub fn manifest(&self) -> Result<Manifest> {
         read_json(&self.manifest_path())
+    }
+
+    /// The earliest and the latest time that it may be of.
+    pub fn span_ms(&self) -> (u64, u64) {
+        let clocks_ms = self.manifest().ok().and_then(|manifest| manifest.clocks_ms);
+        clocks_ms.map_or((self.unix_ms, self.unix_ms), |(usual, latest)| (usual, latest.max(self.unix_ms)))
     }
 
     pub fn missing_parts(&self, manifest: &Manifest) -> Vec<Part> {

@@ -2,23 +2,22 @@
 
 use super::backups::{self, Backup, CutFile, Manifest, Piece};
 use super::folder::{Folder, read_json};
-use crate::everyday::backup::progress;
-use crate::everyday::mending::erased::Blanker;
+use crate::everyday::backup::{clocks::TOLERANCE_MS, progress};
+use crate::everyday::mending::erased::{Blanker, Erased, Erasures};
 use crate::terminal::time;
-use anyhow::{Context, Result, anyhow, ensure};
-use lanternfall_model::archive::chain::{merge, read_mail};
-use lanternfall_model::archive::{Part, Slots, overlap};
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use lanternfall_model::Map;
+use lanternfall_model::archive::chain::{Shard, merge, read_mail};
+use lanternfall_model::archive::{NO_SLOTS, Part, Slots};
 use lanternfall_model::backup::file::{Line, PageText, Writer};
-use lanternfall_model::{Map, Name, Set, Slot};
 use rayon::prelude::*;
+use std::collections::BTreeMap;
 use std::fs::File;
 use std::io::{self, BufWriter};
 use std::path::Path;
 use std::sync::Mutex;
 
 const PAGE_BYTES: usize = 1 << 20;
-/// A range with no slot in it.
-const NO_SLOTS: Slots = (1, 0);
 
 pub struct Link {
     pub backup: Backup,
@@ -34,6 +33,8 @@ pub struct Assembled {
     pub file: File,
     /// Those that it has the records of.
     pub slots: Slots,
+    /// For the first part, all whom a restore must erase again.
+    pub erased: Erased,
 }
 
 impl Link {
@@ -47,11 +48,6 @@ impl Link {
     pub fn ancestor_of(&self, slots: Slots) -> Option<&Piece> {
         let at = self.pieces.partition_point(|piece| piece.stored.shard.slots.1 < slots.0);
         self.pieces.get(at).filter(|piece| piece.stored.shard.has_all(slots))
-    }
-
-    fn verify(&self, slots: Slots) -> Result<()> {
-        read_json::<CutFile>(&self.backup.cut_path())?;
-        self.pieces.par_iter().filter(|it| overlap(it.stored.shard.slots, slots).is_some()).try_for_each(Piece::verify)
     }
 }
 
@@ -70,9 +66,34 @@ impl Chain {
         &self.0[0]
     }
 
-    /// The time of its whole backup.
-    pub fn began_ms(&self) -> u64 {
-        self.0.last().expect("it has a link").backup.unix_ms
+    pub fn whole(&self) -> &Backup {
+        &self.0.last().expect("it has a link").backup
+    }
+
+    pub fn verify_cuts(&self) -> Result<()> {
+        self.0.iter().try_for_each(|link| read_json::<CutFile>(&link.backup.cut_path()).map(drop))
+    }
+
+    /// The pieces that make up these slots' shard, newest first, back to where it was last given whole.
+    fn pieces_of(&self, slots: Slots) -> Vec<&Piece> {
+        let mut pieces = Vec::from_iter(self.0.iter().map_while(|link| link.ancestor_of(slots)));
+        if let Some(whole) = pieces.iter().position(|piece| piece.stored.shard.since.is_none()) {
+            pieces.truncate(whole + 1);
+        }
+        pieces
+    }
+
+    /// Reads all that the shards of these slots need, and compares it with its hashes.
+    pub fn verify_shards(&self, shards: impl Iterator<Item = Slots>) -> Result<()> {
+        let pieces = shards.flat_map(|slots| self.pieces_of(slots));
+        let distinct = BTreeMap::from_iter(pieces.map(|piece| ((&piece.path, piece.stored.shard.slots), piece)));
+        distinct.par_iter().try_for_each(|(_, piece)| piece.verify())
+    }
+
+    /// Reads all that this part of a restore would.
+    pub fn verify(&self, part: Part) -> Result<()> {
+        let shards = self.newest().pieces.iter().map(|piece| piece.stored.shard.slots);
+        self.verify_cuts().and_then(|()| self.verify_shards(shards.filter(|slots| part.has_shard(*slots))))
     }
 
     fn slots_of(&self, part: Part) -> Slots {
@@ -80,28 +101,33 @@ impl Chain {
         own.reduce(|first, last| (first.0, last.1)).unwrap_or(NO_SLOTS)
     }
 
-    /// Emits the shard's records, and reads no further back than where it was last given whole.
-    fn read_shard(&self, slots: Slots, emit: impl FnMut(Line) -> Result<()>) -> Result<()> {
-        let mut links = Vec::new();
-        for piece in self.0.iter().map_while(|link| link.ancestor_of(slots)) {
-            links.push((&piece.stored.shard, piece.text(piece.stored.records)?));
-            if piece.stored.shard.since.is_none() {
-                break;
-            }
-        }
-        merge(links, emit)
+    /// Emits the shard's records, without the data of erased players, and returns those.
+    fn read_shard(
+        &self,
+        shard: &Shard,
+        erasures: &Erasures,
+        mut emit: impl FnMut(Line) -> Result<()>,
+    ) -> Result<Erased> {
+        let link = |piece: &'_ Piece| piece.text(piece.stored.records);
+        let links = self.pieces_of(shard.slots).into_iter().map(|piece| Ok((&piece.stored.shard, link(piece)?)));
+        let mut blanker = Blanker::new(erasures, shard);
+        merge(links.collect::<io::Result<_>>()?, |line| blanker.pass(line).map_or(Ok(()), &mut emit))?;
+        let (rest, erased) = blanker.finish();
+        rest.into_iter().try_for_each(emit).map(|()| erased)
     }
 
-    fn assemble(&self, part: Part, erased: &Set<Name>) -> Result<Assembled> {
+    fn assemble(&self, part: Part, erasures: &Erasures) -> Result<Assembled> {
         let (Link { backup, pieces, .. }, slots) = (self.newest(), self.slots_of(part));
-        self.0.iter().try_for_each(|link| link.verify(slots))?;
+        // The first part erases for all, and a player's things may be in any shard.
+        let reads_all = part.is_first() && !erasures.is_empty();
+        self.verify(if reads_all { Part::WHOLE } else { part })?;
         let CutFile { header, .. } = read_json(&backup.cut_path())?;
         let output = tempfile::tempfile().map(BufWriter::new).and_then(|file| Writer::begin(file, header));
         let writer = Mutex::new(output.context(NoRoom)?);
         let write = |page| writer.lock().expect("no thread has panicked").write_text(page).context(NoRoom);
         let is_own = |piece: &Piece| part.has_shard(piece.stored.shard.slots);
         let progress = progress(pieces.iter().filter(|it| is_own(it)).map(|it| it.stored.shard.objects).sum());
-        pieces.par_iter().try_for_each(|piece| {
+        let assemble_shard = |piece: &Piece| {
             let (shard, mut page) = (&piece.stored.shard, PageText::default());
             let mut emit = |line| {
                 page.push(line);
@@ -113,16 +139,19 @@ impl Chain {
             };
             emit(Line::Counters { clock_ms: shard.clock_ms, revision: shard.revision })?;
             read_mail(piece.text(piece.stored.mail)?, &mut emit)?;
-            if is_own(piece) {
-                let mut blanker = Blanker::new(erased);
-                self.read_shard(shard.slots, |line| blanker.what_is_left_of(line).map_or(Ok(()), &mut emit))?;
-            }
-            write(page)
-        })?;
+            let erased = match is_own(piece) {
+                true => self.read_shard(shard, erasures, emit)?,
+                false if reads_all => self.read_shard(shard, erasures, |_| Ok(()))?,
+                false => Erased::default(),
+            };
+            write(page).map(|()| erased)
+        };
+        let erased =
+            pieces.par_iter().map(assemble_shard).try_reduce(Erased::default, |one, other| Ok(one.and(other)))?;
         progress.finish_and_clear();
         let (output, _) = writer.into_inner().expect("no thread has panicked").finish().context(NoRoom)?;
         let file = output.into_inner().map_err(io::Error::from).context(NoRoom)?;
-        Ok(Assembled { file, slots })
+        Ok(Assembled { file, slots, erased })
     }
 }
 
@@ -151,8 +180,7 @@ impl Moment {
     pub fn choose(path: &Path, at_ms: Option<u64>) -> Result<Moment> {
         let folder = Folder::open(path)?;
         let all = backups::list(&folder)?;
-        let is_early = |backup: &&Backup| at_ms.is_none_or(|at_ms| backup.unix_ms <= at_ms);
-        let Some(chosen) = all.iter().filter(is_early).rfind(|backup| backup.counts()) else {
+        let Some(chosen) = last_before(&all, at_ms)? else {
             return Err(match all.iter().find(|backup| backup.counts()) {
                 Some(oldest) => {
                     anyhow!("the archive has no backup that early: its oldest is of {}", time(oldest.unix_ms))
@@ -172,14 +200,38 @@ impl Moment {
         self.chain.newest().manifest.take
     }
 
-    /// Leaves out the data of the `erased` players.
-    pub fn assemble(&self, part: Part, erased: &[Name]) -> Result<Assembled> {
+    /// Leaves out the data of the players who were erased after it.
+    pub fn assemble(&self, part: Part, erasures: &Erasures) -> Result<Assembled> {
         let refuse = |cause: anyhow::Error| match cause.is::<NoRoom>() {
             true => cause,
             false => refusal(&self.folder, self.unix_ms(), cause),
         };
-        self.chain.assemble(part, &erased.iter().cloned().collect()).map_err(refuse)
+        self.chain.assemble(part, erasures).map_err(refuse)
     }
+}
+
+/// Makes no guess if a wrong clock leaves the answer in doubt. A backup's own time always names that backup.
+fn last_before(all: &[Backup], at_ms: Option<u64>) -> Result<Option<&Backup>> {
+    let mut newest_first = all.iter().rev();
+    let Some(at_ms) = at_ms else { return Ok(newest_first.find(|backup| backup.counts())) };
+    if let Some(named) = all.iter().find(|backup| backup.unix_ms == at_ms && backup.counts()) {
+        return Ok(Some(named));
+    }
+    for backup in newest_first {
+        let (earliest_ms, latest_ms) = backup.span_ms();
+        let is_in_doubt = earliest_ms <= at_ms && earliest_ms + TOLERANCE_MS < latest_ms;
+        if latest_ms <= at_ms && backup.counts() {
+            return Ok(Some(backup));
+        }
+        if is_in_doubt && backup.counts() {
+            let [own, earliest, latest] = [backup.unix_ms, earliest_ms, latest_ms].map(time);
+            bail!(
+                "a clock has been wrong, so the last backup before that time is in doubt. Most clocks said {earliest} at one \
+                 backup, and another has said {latest}. To take that backup, give --at {own}"
+            );
+        }
+    }
+    Ok(None)
 }
 
 fn refusal(folder: &Folder, unix_ms: u64, cause: anyhow::Error) -> anyhow::Error {
@@ -192,9 +244,14 @@ fn refusal(folder: &Folder, unix_ms: u64, cause: anyhow::Error) -> anyhow::Error
 }
 
 fn newest_sound<'a>(folder: &Folder, backups: impl DoubleEndedIterator<Item = &'a Backup>) -> Option<u64> {
-    let mut verdicts = Map::<u64, bool>::default();
-    let mut is_sound =
-        |link: &Link| *verdicts.entry(link.backup.unix_ms).or_insert_with(|| link.verify((0, Slot::MAX)).is_ok());
+    let mut verdicts = Map::default();
+    let mut is_sound = |piece: &Piece| {
+        *verdicts.entry((piece.path.clone(), piece.stored.shard.slots)).or_insert_with(|| piece.verify().is_ok())
+    };
+    let is_whole = |chain: &Chain| {
+        let mut pieces = chain.newest().pieces.iter().flat_map(|piece| chain.pieces_of(piece.stored.shard.slots));
+        chain.verify_cuts().is_ok() && pieces.all(&mut is_sound)
+    };
     let mut chains = backups.rev().filter_map(|backup| Chain::open(folder, backup).ok());
-    chains.find(|chain| chain.0.iter().rev().all(&mut is_sound)).map(|chain| chain.newest().backup.unix_ms)
+    chains.find(is_whole).map(|chain| chain.newest().backup.unix_ms)
 }

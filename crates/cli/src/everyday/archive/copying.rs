@@ -1,14 +1,14 @@
 //! Copies the shards' history. Each range of slots has one question under way, so a shard that is away holds up no other.
 
+use super::ask_as;
 use super::folder::Folder;
 use super::history::{Appender, Gap, Record};
-use super::now_ms;
+use super::uplink::Uplink;
 use crate::everyday::backup::{PATIENCE, call, on_a_thread, unexpected};
 use crate::terminal::warn;
 use anyhow::{Context, Result};
 use futures_util::future::LocalBoxFuture;
 use futures_util::stream::{FuturesUnordered, StreamExt};
-use lanternfall_client::Client;
 use lanternfall_model::archive::{Answer, Ask, Cursor, Mark, Part, Rows, Slots, overlap};
 use lanternfall_model::backup::{Backup, may_pass, shard_addresses};
 use lanternfall_model::protocol::Outcome;
@@ -32,9 +32,8 @@ struct Range {
     slots: Slots,
 }
 
-pub struct Copier<'a> {
-    client: &'a Client,
-    folder: &'a Folder,
+struct Copier<'a> {
+    uplink: &'a Uplink<'a>,
     part: Part,
     appender: Appender,
     /// The part's ranges, and the version of the map that they are from.
@@ -52,21 +51,19 @@ struct Run {
     last_error: Option<Error>,
 }
 
+/// Ends once every row is saved that the shards had as it began.
+pub async fn catch_up(uplink: &Uplink<'_>, folder: &Folder, part: Part) -> Result<()> {
+    async { Copier::open(uplink, folder, part)?.copy(true).await }.await.context("the history could not be copied")
+}
+
+/// Ends only with a failure. After one, only the files can say how much was saved.
+pub async fn follow(uplink: &Uplink<'_>, folder: &Folder, part: Part) -> Result<()> {
+    Copier::open(uplink, folder, part)?.copy(false).await
+}
+
 impl<'a> Copier<'a> {
-    pub fn open(client: &'a Client, folder: &'a Folder, part: Part) -> Result<Copier<'a>> {
-        Ok(Copier { client, folder, part, appender: Appender::open(folder, part)?, ranges: (None, Vec::new()) })
-    }
-
-    /// Ends once every row is saved that the shards had as it began.
-    pub async fn catch_up(&mut self) -> Result<()> {
-        self.copy(true).await.context("the history could not be copied")
-    }
-
-    /// Ends only with a failure.
-    pub async fn follow(&mut self) -> Result<()> {
-        // After a failure, only the files can say how much was saved.
-        self.appender = Appender::open(self.folder, self.part)?;
-        self.copy(false).await
+    fn open(uplink: &'a Uplink<'a>, folder: &Folder, part: Part) -> Result<Copier<'a>> {
+        Ok(Copier { uplink, part, appender: Appender::open(folder, part)?, ranges: (None, Vec::new()) })
     }
 
     async fn copy(&mut self, is_once: bool) -> Result<()> {
@@ -103,7 +100,7 @@ impl<'a> Copier<'a> {
     }
 
     fn ranges(&mut self) -> &[Range] {
-        let map = self.client.map();
+        let map = self.uplink.client().map();
         if self.ranges.0 != Some(map.version) {
             let own = |(address, slots)| Some(Range { address, slots: overlap(slots, self.part.slots())? });
             let ranges = shard_addresses(&map).into_iter().zip(map.slot_ranges()).filter_map(own).collect();
@@ -113,11 +110,13 @@ impl<'a> Copier<'a> {
     }
 
     fn ask(&self, run: &mut Run) {
+        let client = self.uplink.client();
+        let (reader, format) = (self.appender.reader, client.map().format);
         while let Some(Range { address, slots }) = run.wanted.pop_front_if(|_| run.open.len() < QUESTIONS_MAX) {
             for (slots, mark) in self.appender.cursor().within(slots) {
                 if run.open.iter().all(|open| overlap(*open, slots).is_none()) {
-                    let request = Backup::Archive(Ask::Rows { slots, after: mark.revision });
-                    let answer = self.client.request(call(&address, request, TIMEOUT_MS));
+                    let request = Backup::Archive(ask_as(reader, format, Ask::Rows { slots, after: mark.revision }));
+                    let answer = client.request(call(&address, request, TIMEOUT_MS));
                     let range = Range { address: address.clone(), slots };
                     run.answers.push(Box::pin(async move { (range, mark, answer.await) }));
                     run.open.push(slots);
@@ -157,7 +156,7 @@ impl<'a> Copier<'a> {
         }
         if read != *self.appender.cursor() {
             let mut appender = self.appender.clone();
-            self.appender = on_a_thread(move || appender.append(records, read, now_ms()).map(|()| appender)).await?;
+            self.appender = on_a_thread(move || appender.append(records, read).map(|()| appender)).await?;
         }
         Ok(())
     }

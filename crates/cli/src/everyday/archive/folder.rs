@@ -1,7 +1,11 @@
 //! An archive's folder: its label, its locks, and the small files that are written at one stroke.
+//!
+//! The label says what the folder is. An archiver reads it before each write, so it never fills a folder that has been replaced.
 
 use crate::everyday::backup::Partial;
+use crate::replacing::folder_of;
 use anyhow::{Context, Result, bail, ensure};
+use lanternfall_model::Code;
 use lanternfall_model::archive::Part;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use std::fs::{self, DirBuilder, File, TryLockError};
@@ -9,24 +13,45 @@ use std::io::{self, ErrorKind, Write};
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 const FORMAT: u32 = 1;
 const LABEL: &str = "archive.json";
+/// For a new folder.
+const KEEP_DAYS: f64 = 30.0;
 /// The quickest usual level, since the archiver must keep up with the nodes.
 const LEVEL: i32 = 1;
 /// Another process may hold a lock for a moment, only to see whether it is taken.
 const LOCK_PATIENCE: Duration = Duration::from_millis(500);
 
 #[derive(Clone)]
-pub struct Folder(PathBuf);
+pub struct Folder {
+    root: PathBuf,
+    /// What its label said when an archiver took it.
+    id: Option<u32>,
+}
 
-#[derive(Serialize, Deserialize)]
+/// Version 0.4.0 wrote no `id`, `home` or `keep_days`.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub struct Label {
     format: u32,
     world: u32,
+    /// Random.
+    id: Option<u32>,
+    /// The path at which the first part has last run.
+    home: Option<String>,
+    /// Without it, nothing is pruned.
+    pub keep_days: Option<f64>,
     /// The history from before this time has been pruned.
     #[serde(default)]
     pub pruned_until_ms: u64,
+}
+
+impl Label {
+    /// The name under which shards keep rows for this archive. A copy that is archived into at another path gets its own.
+    pub fn reader(&self) -> u64 {
+        xxh3_64_with_seed(self.home.as_deref().unwrap_or_default().as_bytes(), self.id.unwrap_or(0).into())
+    }
 }
 
 /// One zstd frame, with a checksum. Frames can be joined end to end.
@@ -73,11 +98,11 @@ pub fn unless_absent<T: Default>(outcome: io::Result<T>) -> io::Result<T> {
     outcome.or_else(|cause| if cause.kind() == ErrorKind::NotFound { Ok(T::default()) } else { Err(cause) })
 }
 
-/// Only its owner can read it, which private fields need.
+/// Only its owner can read it, which private fields need. Its parent must exist.
 pub fn make_folder(path: &Path) -> Result<()> {
-    let sync_parent = |()| File::open(crate::replacing::folder_of(path))?.sync_all();
-    let made = DirBuilder::new().recursive(true).mode(0o700).create(path).and_then(sync_parent);
-    made.with_context(|| format!("cannot make the folder {}", path.display()))
+    let made = DirBuilder::new().mode(0o700).create(path).or_else(|cause| path.is_dir().then_some(()).ok_or(cause));
+    let synced = made.and_then(|()| File::open(folder_of(path))?.sync_all());
+    synced.with_context(|| format!("cannot make the folder {}", path.display()))
 }
 
 /// A part as file names have it.
@@ -91,42 +116,64 @@ pub fn part_named(name: &str) -> Option<Part> {
 
 impl Folder {
     pub fn open(path: &Path) -> Result<Folder> {
-        let folder = Folder(path.into());
-        ensure!(folder.path(LABEL).exists(), "{} is no archive: it has no {LABEL}", path.display());
+        let folder = Folder { root: path.into(), id: None };
         folder.label().map(|_| folder)
+    }
+
+    /// Fails unless it is this world's archive.
+    pub fn check_world(&self, world: u32, advice: &str) -> Result<()> {
+        ensure!(self.label()?.world == world, "{} is the archive of another world. {advice}", self.root.display());
+        Ok(())
     }
 
     /// Makes it for this world, unless it is that world's already.
     pub fn create(path: &Path, world: u32) -> Result<Folder> {
-        let folder = Folder(path.into());
-        make_folder(path)?;
-        if !folder.path(LABEL).exists() {
-            let is_used = !names_in(&folder.backups())?.is_empty() || !names_in(&folder.history())?.is_empty();
-            // Another part may have labelled it and begun, since that look.
-            ensure!(
-                !is_used || folder.path(LABEL).exists(),
-                "{} has backups or history, and no {LABEL}",
-                path.display()
-            );
-            folder.write_label(&Label { format: FORMAT, world, pruned_until_ms: 0 })?;
+        let folder = Folder { root: path.into(), id: None };
+        let missing = path.ancestors().take_while(|it| !it.as_os_str().is_empty() && !it.is_dir());
+        Vec::from_iter(missing).into_iter().rev().try_for_each(make_folder)?;
+        make_folder(&folder.locks())?;
+        {
+            let _lock = folder.lock_label()?;
+            if !folder.path(LABEL).exists() {
+                let is_used = !names_in(&folder.backups())?.is_empty() || !names_in(&folder.history())?.is_empty();
+                ensure!(!is_used, "{} has backups or history, and no {LABEL}", path.display());
+                let keep_days = Some(KEEP_DAYS);
+                folder.write_label(&Label {
+                    format: FORMAT,
+                    world,
+                    id: None,
+                    home: None,
+                    keep_days,
+                    pruned_until_ms: 0,
+                })?;
+            }
         }
-        let advice = "A restored world is a new one, so give it a new folder";
-        ensure!(folder.label()?.world == world, "{} is the archive of another world. {advice}", path.display());
-        [folder.backups(), folder.cursors(), folder.history(), folder.locks()]
-            .iter()
-            .try_for_each(|it| make_folder(it))?;
-        Ok(folder)
+        folder.check_world(world, "A restored world is a new one, so give it a new folder")?;
+        [folder.backups(), folder.cursors(), folder.history()].iter().try_for_each(|it| make_folder(it))?;
+        let fresh = getrandom::u32()?;
+        let id = folder.change_label(|label| _ = label.id.get_or_insert(fresh))?.id;
+        Ok(Folder { id, ..folder })
+    }
+
+    /// For an archiver that has its locks. The days stay as they were, unless it has been given others.
+    pub fn take_over(&self, part: Part, keep_days: Option<f64>) -> Result<Label> {
+        let home = self.root.canonicalize().with_context(|| format!("cannot read {}", self.root.display()))?;
+        self.change_label(|label| {
+            label.keep_days = keep_days.or(label.keep_days);
+            if part.is_first() || label.home.is_none() {
+                label.home = Some(home.to_string_lossy().into_owned());
+            }
+        })
     }
 
     pub fn path(&self, name: &str) -> PathBuf {
-        self.0.join(name)
+        self.root.join(name)
     }
 
     pub fn backups(&self) -> PathBuf {
         self.path("backups")
     }
 
-    /// Its name comes before the history's, so that a tool which copies in order never has a cursor ahead of its rows.
     pub fn cursors(&self) -> PathBuf {
         self.path("cursors")
     }
@@ -139,8 +186,10 @@ impl Folder {
         self.path("locks")
     }
 
+    /// Fails if the folder has gone, or is no longer the one that the archiver took.
     pub fn label(&self) -> Result<Label> {
         let path = self.path(LABEL);
+        ensure!(path.try_exists().unwrap_or(true), "{} is no archive: it has no {LABEL}", self.root.display());
         let text = fs::read(&path).with_context(|| format!("cannot read {}", path.display()))?;
         let label: Label = serde_json::from_slice(&text).with_context(|| damaged(&path))?;
         ensure!(
@@ -148,10 +197,29 @@ impl Folder {
             "the archive has format {}, and this version reads up to {FORMAT}",
             label.format
         );
+        let replaced =
+            || Code::Invalid.because(format!("{} has been replaced by another archive", self.root.display()));
+        ensure!(self.id.is_none_or(|id| label.id == Some(id)), replaced());
         Ok(label)
     }
 
-    pub fn write_label(&self, label: &Label) -> Result<()> {
+    /// Returns the label as it then is.
+    pub fn change_label(&self, change: impl FnOnce(&mut Label)) -> Result<Label> {
+        let (_lock, before) = (self.lock_label()?, self.label()?);
+        let mut label = before.clone();
+        change(&mut label);
+        if label != before {
+            self.write_label(&label)?;
+        }
+        Ok(label)
+    }
+
+    fn lock_label(&self) -> Result<File> {
+        let lock = self.open_lock("label").and_then(|file| file.lock().map(|()| file));
+        lock.with_context(|| format!("cannot lock {}", self.root.display()))
+    }
+
+    fn write_label(&self, label: &Label) -> Result<()> {
         write_whole(&self.path(LABEL), format!("{}\n", serde_json::to_string(label)?).as_bytes())
     }
 
@@ -165,26 +233,26 @@ impl Folder {
         Ok(locks)
     }
 
-    fn open_lock(&self, part: Part) -> io::Result<File> {
-        File::options().read(true).append(true).create(true).open(self.locks().join(name_of(part)))
+    fn open_lock(&self, name: &str) -> io::Result<File> {
+        File::options().read(true).append(true).create(true).open(self.locks().join(name))
     }
 
     fn take_lock(&self, part: Part, try_lock: fn(&File) -> Result<(), TryLockError>) -> Result<File> {
-        let (unlockable, began) = (|| format!("cannot lock {}", self.0.display()), Instant::now());
-        let file = self.open_lock(part).with_context(unlockable)?;
+        let (unlockable, began) = (|| format!("cannot lock {}", self.root.display()), Instant::now());
+        let file = self.open_lock(&name_of(part)).with_context(unlockable)?;
         loop {
             match try_lock(&file) {
                 Ok(()) => return Ok(file),
                 Err(TryLockError::WouldBlock) if began.elapsed() < LOCK_PATIENCE => {
                     std::thread::sleep(LOCK_PATIENCE / 20)
                 }
-                Err(TryLockError::WouldBlock) => bail!("another archiver is using {}", self.0.display()),
+                Err(TryLockError::WouldBlock) => bail!("another archiver is using {}", self.root.display()),
                 Err(TryLockError::Error(cause)) => return Err(cause).with_context(unlockable),
             }
         }
     }
 
     pub fn is_running(&self, part: Part) -> bool {
-        self.open_lock(part).is_ok_and(|file| matches!(file.try_lock_shared(), Err(TryLockError::WouldBlock)))
+        self.open_lock(&name_of(part)).is_ok_and(|file| matches!(file.try_lock_shared(), Err(TryLockError::WouldBlock)))
     }
 }

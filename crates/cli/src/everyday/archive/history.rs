@@ -1,22 +1,21 @@
-//! The history's files: one for each part and each hour of writing, and each part's cursor.
+//! Writes the history's files: one for each part and each hour of writing.
 //!
 //! Rows are appended and synced, and then the cursor is replaced. It names the file and its length, so whatever a killed
 //! archiver has written past that does not count, and is cut off before the same rows come again.
 
-use super::folder::{Folder, compressed, name_of, names_in, part_named, read_json, unless_absent, write_json};
-use crate::terminal::time;
-use anyhow::{Context, Result, ensure};
-use jiff::civil::DateTime;
+use super::catalog::{Catalog, HOUR_MS, Hour, List, Progress, Written, cursor_path, list_path, path_of, stem_of};
+use super::folder::{Folder, compressed, read_json, unless_absent, write_json};
+use crate::everyday::backup::clocks;
+use crate::terminal::{time, warn};
+use anyhow::{Context, Result, bail, ensure};
 use lanternfall_model::archive::{Cursor, Part, Row, Slots};
 use lanternfall_model::items::SUPPLY;
-use lanternfall_model::{Items, Name, Packed};
+use lanternfall_model::{Code, Items, Name, Packed};
 use serde::{Deserialize, Serialize};
 use std::fs::File;
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::PathBuf;
-
-pub const HOUR_MS: u64 = 3_600_000;
-const HOUR_NAME: &str = "%Y-%m-%dT%H";
+use std::sync::Arc;
 
 /// A row as the files have it.
 #[derive(Serialize)]
@@ -55,6 +54,13 @@ pub enum Record {
 }
 
 impl Record {
+    fn span_ms(&self) -> (u64, u64) {
+        match self {
+            Record::Row(row) => (row.unix_ms, row.unix_ms),
+            Record::Gap(gap) => (gap.from_ms, gap.to_ms),
+        }
+    }
+
     fn put(self, text: &mut Vec<u8>) -> serde_json::Result<()> {
         match self {
             Record::Row(Row { unix_ms, id, version, with, gave, got, by }) => {
@@ -69,93 +75,50 @@ impl Record {
     }
 }
 
-/// One of the history's files.
-pub struct Hour {
-    pub path: PathBuf,
-    pub begins_ms: u64,
-    part: Option<Part>,
-    /// How much of it counts, if its part may still be writing it.
-    pub bytes: Option<u64>,
-}
-
-/// What a cursor's file holds.
-#[derive(Clone, Default, Serialize, Deserialize)]
-struct Progress {
-    read: Cursor,
-    /// The hour of the file that is being written, and that file's length.
-    hour_ms: u64,
-    bytes: u64,
-}
-
-fn path_of(folder: &Folder, part: Part, hour_ms: u64) -> PathBuf {
-    let hour = jiff::Timestamp::from_millisecond(hour_ms as i64).unwrap_or_default().strftime(HOUR_NAME);
-    folder.history().join(format!("{hour}.{}.jsonl.zst", name_of(part)))
-}
-
-fn cursor_path(folder: &Folder, part: Part) -> PathBuf {
-    folder.cursors().join(format!("{}.json.zst", name_of(part)))
-}
-
-fn cursors(folder: &Folder) -> Result<Vec<(Part, Progress)>> {
-    let parts = names_in(&folder.cursors())?.into_iter().filter_map(|name| part_named(name.strip_suffix(".json.zst")?));
-    parts.map(|part| Ok((part, read_json(&cursor_path(folder, part))?))).collect()
-}
-
-/// All that lie in the folder, oldest first. An operator may have decompressed some.
-pub fn files(folder: &Folder) -> Result<Vec<Hour>> {
-    let names = names_in(&folder.history())?;
-    let hour = |name: &String| {
-        let stem = name.strip_suffix(".jsonl.zst");
-        let stem =
-            stem.or(name.strip_suffix(".jsonl").filter(|_| names.binary_search(&format!("{name}.zst")).is_err()))?;
-        let (hour, part) = stem.split_once('.').unwrap_or((stem, ""));
-        let begins = DateTime::strptime(HOUR_NAME, hour).ok()?.to_zoned(jiff::tz::TimeZone::UTC).ok()?;
-        let begins_ms = begins.timestamp().as_millisecond().try_into().ok()?;
-        Some(Hour { path: folder.history().join(name), begins_ms, part: part_named(part), bytes: None })
-    };
-    Ok(names.iter().filter_map(hour).collect())
-}
-
-/// The files as far as they count, which is safe to read while an archiver writes.
-pub fn saved_files(folder: &Folder) -> Result<Vec<Hour>> {
-    let (cursors, mut files) = (cursors(folder)?, files(folder)?);
-    let pruned_until_ms = folder.label()?.pruned_until_ms;
-    for (part, Progress { hour_ms, bytes, .. }) in cursors {
-        files.retain(|file| file.part != Some(part) || file.begins_ms <= hour_ms);
-        let path = path_of(folder, part, hour_ms);
-        match files.iter_mut().find(|file| (file.part, file.begins_ms) == (Some(part), hour_ms)) {
-            Some(file) => file.bytes = Some(bytes).filter(|_| file.path == path),
-            None => ensure!(bytes == 0 || hour_ms < pruned_until_ms, "{} is missing", path.display()),
-        }
-    }
-    Ok(files)
-}
-
 /// One part's end of the history.
 #[derive(Clone)]
 pub struct Appender {
     folder: Folder,
     part: Part,
     saved: Progress,
+    list: Arc<List>,
+    /// As in `Label::reader`.
+    pub reader: u64,
 }
 
 impl Appender {
-    /// It goes on from where any earlier parts have left its slots.
+    /// It goes on from where any earlier parts have left its slots, and answers for their files from now on.
     pub fn open(folder: &Folder, part: Part) -> Result<Appender> {
-        let cursors = cursors(folder)?;
+        let (label, Catalog { files, cursors, unlisted_until_ms }) = (folder.label()?, Catalog::read(folder)?);
+        let cursors: Vec<_> = cursors.into_iter().map(|(part, it)| Ok((part, it?))).collect::<Result<_>>()?;
         let own = cursors.iter().find(|(other, _)| *other == part).map(|(_, progress)| progress.clone());
-        let is_ahead =
-            |file: &&Hour| file.part == Some(part) && own.as_ref().is_none_or(|it| file.begins_ms > it.hour_ms);
-        if let Some(file) = files(folder)?.iter().find(is_ahead) {
-            anyhow::bail!("{} is missing, or older than {}", cursor_path(folder, part).display(), file.path.display());
+        let is_ahead = |file: &&Hour| {
+            file.part == Some(part) && file.path.exists() && own.as_ref().is_none_or(|it| file.begins_ms > it.hour_ms)
+        };
+        if let Some(file) = files.iter().find(is_ahead) {
+            let [cursor, file] = [&cursor_path(folder, part), &file.path].map(|path| path.display().to_string());
+            bail!(Code::Invalid.because(format!("{cursor} is missing, or older than {file}")));
         }
         let mut saved = own.unwrap_or_default();
         cursors.iter().for_each(|(_, other)| saved.read.merge(&other.read, part.slots()));
-        let appender = Appender { folder: folder.clone(), part, saved };
-        if appender.saved.hour_ms >= folder.label()?.pruned_until_ms {
-            appender.cut_to_length()?;
+
+        let is_finished = |file: &Hour| match file.part {
+            Some(other) if other == part => file.begins_ms < saved.hour_ms,
+            other => other.is_none_or(|other| other.count != part.count) && !file.is_past_its_cursor(),
+        };
+        let entry = |file: Hour| {
+            let found = || Some(Written { bytes: file.path.metadata().ok()?.len(), span_ms: None });
+            let written = file.written.or_else(|| found().filter(|_| file.is_compressed()))?;
+            (written.bytes > 0 && file.end_ms() > label.pruned_until_ms).then_some((file.stem, written))
+        };
+        let files = files.into_iter().filter(is_finished).filter_map(entry).collect();
+        let list = Arc::new(List { edition: saved.edition, files, unlisted_until_ms });
+        let mut appender = Appender { folder: folder.clone(), part, saved, list, reader: label.reader() };
+        let is_saved = |it: List| it.edition == appender.list.edition && it.files == appender.list.files;
+        if !read_json(&list_path(folder, part)).is_ok_and(is_saved) {
+            appender.save_list()?;
         }
-        Ok(appender)
+        appender.fit_the_file(label.pruned_until_ms).map(|()| appender)
     }
 
     pub fn cursor(&self) -> &Cursor {
@@ -163,42 +126,82 @@ impl Appender {
     }
 
     fn path(&self) -> PathBuf {
-        path_of(&self.folder, self.part, self.saved.hour_ms)
+        path_of(&self.folder, &stem_of(self.part, self.saved.hour_ms))
     }
 
-    fn cut_to_length(&self) -> Result<()> {
-        let (path, bytes) = (self.path(), self.saved.bytes);
+    /// Cuts off what does not count. A file that has lost rows is left as it is, so that it can be put back.
+    fn fit_the_file(&mut self, pruned_until_ms: u64) -> Result<()> {
+        let (path, bytes) = (self.path(), self.saved.written.bytes);
         let unwritable = || format!("cannot write {}", path.display());
         let found = unless_absent(path.metadata().map(|it| it.len())).with_context(unwritable)?;
-        ensure!(found >= bytes, "{} is missing or cut short: it has {found} of {bytes} bytes", path.display());
         if found > bytes {
             let file = File::options().write(true).open(&path).with_context(unwritable)?;
             file.set_len(bytes).and_then(|()| file.sync_all()).with_context(unwritable)?;
+        } else if found < bytes {
+            if self.saved.hour_ms >= pruned_until_ms {
+                let path = path.display();
+                warn(format_args!("warning: {path} has only {found} of {bytes} bytes, so the history has a gap"));
+            }
+            self.begin_file(self.saved.hour_ms + HOUR_MS)?;
         }
         Ok(())
     }
 
     /// Saves the records together with the cursor that they lead to. After a failure, it must be opened again.
-    pub fn append(&mut self, records: Vec<Record>, read: Cursor, now_ms: u64) -> Result<()> {
+    pub fn append(&mut self, records: Vec<Record>, read: Cursor) -> Result<()> {
+        self.reader = self.folder.label()?.reader();
+        // A file that was named for the future would stay open until then, so that takes two clocks.
+        let clusters_ms = read.within(self.part.slots()).iter().map(|(_, mark)| mark.unix_ms).max().unwrap_or(0);
+        let hour_ms = clusters_ms.min(clocks::own_ms()) / HOUR_MS * HOUR_MS;
+        if hour_ms > self.saved.hour_ms {
+            self.begin_file(hour_ms)?;
+        }
+        let Written { bytes, span_ms } = self.saved.written;
+        let spans = records.iter().map(Record::span_ms).chain(span_ms);
+        let is_known = bytes == 0 || span_ms.is_some();
+        let span_ms = spans.reduce(|one, other| (one.0.min(other.0), one.1.max(other.1))).filter(|_| is_known);
         let mut text = Vec::new();
         records.into_iter().try_for_each(|record| record.put(&mut text))?;
-        let (frame, hour_ms) = (compressed(&text)?, now_ms - now_ms % HOUR_MS);
-        if hour_ms > self.saved.hour_ms {
-            self.save(Progress { read: self.saved.read.clone(), hour_ms, bytes: 0 })?;
-        }
+        let frame = compressed(&text)?;
         if !frame.is_empty() {
             self.write_at_end(&frame).with_context(|| format!("cannot write {}", self.path().display()))?;
         }
-        self.save(Progress { read, hour_ms: self.saved.hour_ms, bytes: self.saved.bytes + frame.len() as u64 })
+        self.save(read, self.saved.hour_ms, Written { bytes: bytes + frame.len() as u64, span_ms })
     }
 
-    fn write_at_end(&self, frame: &[u8]) -> std::io::Result<()> {
-        let file = File::options().write(true).create(true).truncate(false).mode(0o600).open(self.path())?;
-        file.write_all_at(frame, self.saved.bytes).and_then(|()| file.sync_data())?;
-        if self.saved.bytes == 0 { File::open(self.folder.history())?.sync_all() } else { Ok(()) }
+    fn begin_file(&mut self, hour_ms: u64) -> Result<()> {
+        let Progress { hour_ms: last_ms, written, .. } = self.saved;
+        if written.bytes > 0 {
+            let (pruned_until_ms, files) =
+                (self.folder.label()?.pruned_until_ms, &mut Arc::make_mut(&mut self.list).files);
+            let is_pruned = |stem: &str, written: &Written| {
+                written.span_ms.is_some_and(|(_, last)| last < pruned_until_ms) && !path_of(&self.folder, stem).exists()
+            };
+            files.retain(|stem, written| !is_pruned(stem, written));
+            files.insert(stem_of(self.part, last_ms), written);
+            self.save_list()?;
+        }
+        self.save(self.saved.read.clone(), hour_ms, Written::default())
     }
 
-    fn save(&mut self, progress: Progress) -> Result<()> {
+    fn write_at_end(&self, frame: &[u8]) -> Result<()> {
+        let bytes = self.saved.written.bytes;
+        let file = File::options().write(true).create(bytes == 0).truncate(false).mode(0o600).open(self.path())?;
+        ensure!(file.metadata()?.len() >= bytes, "it has been cut short");
+        file.write_all_at(frame, bytes).and_then(|()| file.sync_data())?;
+        if bytes == 0 {
+            File::open(self.folder.history())?.sync_all()?;
+        }
+        Ok(())
+    }
+
+    fn save_list(&mut self) -> Result<()> {
+        Arc::make_mut(&mut self.list).edition += 1;
+        write_json(&list_path(&self.folder, self.part), &*self.list)
+    }
+
+    fn save(&mut self, read: Cursor, hour_ms: u64, written: Written) -> Result<()> {
+        let progress = Progress { read, hour_ms, written, edition: self.list.edition };
         write_json(&cursor_path(&self.folder, self.part), &progress).map(|()| self.saved = progress)
     }
 }

@@ -1,33 +1,35 @@
 //! `lanternfall archive`, and the folder that it keeps. `lanternfall_model::archive` has the protocol, and `docs/archive.md`
 //! the files.
 //!
-//! `copying` fills the history and `audit` searches it. `taking` adds to the backups, `chain` reads them, and `pruning` removes
+//! `copying` fills the history, `catalog` says what it should hold, and `audit` searches it. `taking` adds to the backups, `chain` reads them, and `pruning` removes
 //! what is too old.
 
 pub mod audit;
 mod backups;
+mod catalog;
 pub mod chain;
 mod copying;
 pub mod folder;
+mod frames;
 mod history;
 pub mod meeting;
 mod pruning;
 mod sorting;
 mod taking;
+mod uplink;
 
 use super::Common;
-use super::backup::patiently;
 use crate::terminal::warn;
 use anyhow::Context;
-use copying::Copier;
 use folder::Folder;
 use lanternfall_client::Client;
-use lanternfall_model::archive::Part;
-use lanternfall_model::{Code, Error};
+use lanternfall_model::archive::{Ask, Part};
+use lanternfall_model::{Code, Error, Format};
 use std::path::PathBuf;
 use std::time::Duration;
 use taking::Taker;
 use tokio::signal::unix::{SignalKind, signal};
+use uplink::Uplink;
 
 /// The pause after a failure doubles from the first of these to the second, since each try at a backup freezes the world.
 const PAUSES: (Duration, Duration) = (Duration::from_millis(500), Duration::from_secs(16));
@@ -56,28 +58,39 @@ struct Plan {
     /// How often to save what has changed, between whole backups
     #[arg(long, value_name = "S", default_value_t = 300, value_parser = clap::value_parser!(u64).range(1..=YEAR_S))]
     increment_every_s: u64,
-    /// How long to keep history and backups. The newest backup is always kept
-    #[arg(long, value_name = "DAYS", default_value = "30", value_parser = days)]
-    keep_days: Duration,
+    /// How long to keep history and backups. The folder remembers it [default for a new folder: 30]
+    #[arg(long, value_name = "DAYS", value_parser = days)]
+    keep_days: Option<f64>,
     /// Share the work among N processes that see the same folder. The first says when to take a backup
     #[arg(long, value_name = "I/N", default_value = "1/1")]
     part: Part,
 }
 
-fn days(text: &str) -> Result<Duration, &'static str> {
-    let span = text.parse().ok().and_then(|days: f64| Duration::try_from_secs_f64(days * 86_400.0).ok());
-    span.ok_or("give a number of days that is not negative")
+fn days(text: &str) -> Result<f64, &'static str> {
+    let days = text.parse().ok().filter(|days: &f64| days.is_finite() && *days >= 0.0);
+    days.ok_or("give a number of days that is not negative")
 }
 
-/// An RFC 3339 time, in Unix milliseconds.
+/// An RFC 3339 time or a backup's name, in Unix milliseconds.
 pub fn moment(text: &str) -> Result<u64, &'static str> {
-    let time =
-        text.parse::<jiff::Timestamp>().map_err(|_| "give a time with its offset, such as 2027-01-10T08:30:00Z")?;
+    if let Some(unix_ms) = backups::time_of(text) {
+        return Ok(unix_ms);
+    }
+    // ISO 8601 reads `T08-15` as eight o'clock at an offset of 15 hours.
+    let clock = text.split_once(['T', 't', ' ']).map_or("", |(_, clock)| clock);
+    let time = text.parse::<jiff::Timestamp>().ok().filter(|_| clock.find(['+', '-']).is_none_or(|at| at >= 4));
+    let time = time.ok_or("give a time with its offset, such as 2027-01-10T08:30:00Z")?;
     Ok(time.as_millisecond().try_into().unwrap_or(0))
 }
 
-fn now_ms() -> u64 {
-    jiff::Timestamp::now().as_millisecond().try_into().unwrap_or(0)
+/// Says which archive asks, if the cluster can tell archives apart.
+fn ask_as(reader: u64, format: Format, ask: Ask) -> Ask {
+    match ask {
+        _ if lanternfall_world::knows_one_archive(format) => ask,
+        Ask::Begin => Ask::BeginFor { reader },
+        Ask::Rows { slots, after } => Ask::RowsFor { reader, slots, after },
+        ask => ask,
+    }
 }
 
 pub fn check_operator(client: &Client, command: &str) -> Result<(), Error> {
@@ -89,29 +102,30 @@ pub fn check_operator(client: &Client, command: &str) -> Result<(), Error> {
 
 pub async fn run(Args { dir, plan, once }: Args, common: &Common) -> anyhow::Result<()> {
     let (mut interrupt, mut terminate) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
-    let cluster = common.cluster_file()?;
-    let connect = async || {
-        let client = common.connect(&cluster).await?;
-        let world = client.world().ok_or_else(|| Code::Refused.because("the cluster is still starting"))?;
-        Ok((client, world))
-    };
-    let (client, world) = patiently(common.timeout(), connect).await?;
-    check_operator(&client, "archive")?;
-    let folder = Folder::create(&dir, world)?;
+    let uplink = Uplink::open(common).await?;
+    check_operator(&uplink.client(), "archive")?;
+    let folder = Folder::create(&dir, uplink.world)?;
     let _locks = folder.lock(plan.part)?;
-    let mut copier = Copier::open(&client, &folder, plan.part)?;
-    let mut taker = Taker::new(&client, &folder, plan, common);
+    match folder.take_over(plan.part, plan.keep_days) {
+        Ok(label) if label.keep_days.is_some() => {}
+        Ok(_) => warn("warning: nothing is pruned from this folder until you give --keep-days once"),
+        // A full disk may have room once the first part has pruned.
+        Err(failure) if plan.part.is_first() => warn(format_args!("warning: {failure:#}")),
+        Err(failure) => return Err(failure),
+    }
+    let mut taker = Taker::new(&uplink, &folder, plan);
     let work = async {
         if once {
-            copier.catch_up().await?;
+            // The second try reports any failure, and by then the backup has pruned.
+            _ = copying::catch_up(&uplink, &folder, plan.part).await;
             let taken = taker.take_one().await.context("no backup was written")?;
-            copier.catch_up().await?;
+            copying::catch_up(&uplink, &folder, plan.part).await?;
             common.answer(&taken, &taken);
             return Ok(());
         }
-        let copying = keep_trying("the history", async || copier.follow().await);
+        let copying = keep_trying("the history", async || copying::follow(&uplink, &folder, plan.part).await);
         let taking = keep_trying("a backup", async || taker.take_when_due().await.map(|it| common.answer(&it, &it)));
-        tokio::try_join!(copying, taking).map(drop)
+        tokio::try_join!(copying, taking, uplink.keep_up()).map(drop)
     };
     let ended = tokio::select! {
         ended = work => ended,

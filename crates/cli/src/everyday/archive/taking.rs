@@ -1,18 +1,19 @@
 //! Adds backups to an archive. The first part makes each cut and writes its manifest, and then every part saves its own shards.
 
-use super::backups::{self, Backup, CutFile, Extent, Manifest, Stored};
+use super::backups::{self, Backup, CutFile, Extent, Manifest, Piece, Stored};
+use super::catalog::Catalog;
 use super::chain::{Chain, Link};
 use super::folder::{Folder, compressed, make_folder, read_json, write_json, write_whole};
-use super::{Plan, now_ms, pruning};
-use crate::everyday::Common;
+use super::uplink::Uplink;
+use super::{Plan, ask_as, pruning};
+use crate::everyday::backup::clocks::{self, Clocks};
 use crate::everyday::backup::reading::{Form, Reader};
 use crate::everyday::backup::take::{cut_the_world, header_at, header_of, keep_alive};
 use crate::everyday::backup::{PATIENCE, Partial, ask_all, call, on_a_thread, patiently};
 use crate::terminal::{time, warn};
 use anyhow::{Context, Result, bail};
-use lanternfall_client::Client;
 use lanternfall_model::archive::chain::{Shard, Text};
-use lanternfall_model::archive::{Ask, Changes, Part};
+use lanternfall_model::archive::{Ask, Changes, Part, Slots, overlap};
 use lanternfall_model::backup::file::Header;
 use lanternfall_model::backup::{
     Backup as Request, Captured, Cut, Cutter, FREEZE_MS, Position, Settlement, shard_addresses,
@@ -26,16 +27,19 @@ use xxhash_rust::xxh3::Xxh3;
 
 /// How often a part looks in the folder for what another has done.
 const POLL: Duration = Duration::from_millis(100);
+/// A part whose history is so far behind a backup has stopped saving it.
+const STALLED_MS: u64 = 600_000;
 
 pub struct Taker<'a> {
-    client: &'a Client,
+    uplink: &'a Uplink<'a>,
     folder: &'a Folder,
     plan: Plan,
-    common: &'a Common,
     /// The cut that this process has made or is reading, and the shards that may keep it for this part.
     open: Option<(u64, Vec<Name>)>,
     /// When it last made one.
     last_cut: Option<Instant>,
+    /// The cluster's time at the latest cut that it has tried to save, and when that was.
+    clock: Option<(u64, Instant)>,
     /// What every backup says of the credentials.
     header: Header,
 }
@@ -87,8 +91,8 @@ impl Form for AsLink<'_> {
 }
 
 impl<'a> Taker<'a> {
-    pub(super) fn new(client: &'a Client, folder: &'a Folder, plan: Plan, common: &'a Common) -> Taker<'a> {
-        Taker { client, folder, plan, common, open: None, last_cut: None, header: Header::default() }
+    pub(super) fn new(uplink: &'a Uplink<'a>, folder: &'a Folder, plan: Plan) -> Taker<'a> {
+        Taker { uplink, folder, plan, open: None, last_cut: None, clock: None, header: Header::default() }
     }
 
     pub async fn take_one(&mut self) -> Result<Taken> {
@@ -105,13 +109,15 @@ impl<'a> Taker<'a> {
     /// Lets the shards drop a cut that this part will not finish. Otherwise they do so a minute later.
     pub async fn abandon(&mut self) {
         if let Some((take, shards)) = self.open.take() {
-            _ = ask_all(self.client, &shards, Request::Abandon { take }, FREEZE_MS).await;
+            _ = ask_all(&self.uplink.client(), &shards, Request::Abandon { take }, FREEZE_MS).await;
         }
     }
 
     /// A part other than the first waits for a cut, until `deadline`.
     async fn take(&mut self, deadline: Option<Instant>) -> Result<Taken> {
         loop {
+            self.folder.label()?;
+            let was_waiting = self.unfinished()?.map(|(backup, ..)| backup.unix_ms);
             let begun = if self.plan.part.is_first() { self.begin().await } else { self.join(deadline).await };
             let backup = match begun {
                 Ok(backup) => backup,
@@ -126,9 +132,11 @@ impl<'a> Taker<'a> {
             };
             self.last_cut = None;
             self.abandon().await;
-            write_whole(&backup.abandoned_path(), b"")?;
+            if write_whole(&backup.abandoned_path(), b"").is_err() {
+                return Err(failure);
+            }
             // The cut that a part finds as it starts may be one that the shards have dropped long ago.
-            if self.plan.part.is_first() || now_ms() < backup.unix_ms + PATIENCE.as_millis() as u64 {
+            if self.plan.part.is_first() || was_waiting != Some(backup.unix_ms) {
                 return Err(failure);
             }
         }
@@ -137,7 +145,7 @@ impl<'a> Taker<'a> {
     /// The newest backup that counts, if all its files are there.
     fn newest_chain(&self) -> Result<Option<Chain>> {
         let Some(newest) = backups::list(self.folder)?.into_iter().rfind(Backup::counts) else { return Ok(None) };
-        let chain = Chain::open(self.folder, &newest);
+        let chain = Chain::open(self.folder, &newest).and_then(|chain| chain.verify_cuts().map(|()| chain));
         Ok(chain
             .inspect_err(|cause| warn(format_args!("warning: the next backup must be whole, since {cause:#}")))
             .ok())
@@ -146,13 +154,16 @@ impl<'a> Taker<'a> {
     fn until_due(&self) -> Result<Duration> {
         let Plan { backup_every_s, increment_every_s, .. } = self.plan;
         let interval = Duration::from_secs(backup_every_s.min(increment_every_s));
+        // Until the first cut only this machine's clock is known, which can at worst put that cut off by one interval.
+        let now_ms = self.clock.map_or_else(clocks::own_ms, |(unix_ms, at)| unix_ms + at.elapsed().as_millis() as u64);
         let due_ms = self.newest_chain()?.map_or(0, |chain| {
-            (chain.began_ms() + backup_every_s * 1_000).min(chain.newest().backup.unix_ms + increment_every_s * 1_000)
+            let (whole_ms, newest_ms) = (chain.whole().span_ms().0, chain.newest().backup.span_ms().0);
+            (whole_ms + backup_every_s * 1_000).min(newest_ms + increment_every_s * 1_000)
         });
         // The last cut has left no backup that counts, if another part is slow or away.
         let rest = self.last_cut.map_or(Duration::ZERO, |at| interval.saturating_sub(at.elapsed()));
         let is_last_open = backups::list(self.folder)?.last().is_some_and(|last| !last.counts());
-        Ok(if is_last_open { rest } else { Duration::from_millis(due_ms.saturating_sub(now_ms())).min(interval) })
+        Ok(if is_last_open { rest } else { Duration::from_millis(due_ms.saturating_sub(now_ms)).min(interval) })
     }
 
     /// The newest backup, if parts of this count can still finish it, with those parts.
@@ -164,9 +175,10 @@ impl<'a> Taker<'a> {
         Ok(manifest.map(|it| (last.missing_parts(&it), it)).filter(|it| !it.0.is_empty()).map(|it| (last, it.1, it.0)))
     }
 
-    /// Makes a cut, and tells the other parts of it.
+    /// Makes a cut, prunes, and tells the other parts of it.
     async fn begin(&mut self) -> Result<Backup> {
-        let (client, timeout_ms) = (self.client, self.common.timeout_ms as u32);
+        let (client, common) = (&self.uplink.client(), self.uplink.common);
+        let timeout_ms = common.timeout_ms as u32;
         while let Some((last, manifest, missing)) = self.unfinished()? {
             let Some(away) = missing.into_iter().find(|part| part.is_first() || !self.folder.is_running(*part)) else {
                 tokio::time::sleep(POLL).await;
@@ -180,34 +192,36 @@ impl<'a> Taker<'a> {
             self.open = Some((manifest.take, shard_addresses(&client.map())));
             self.abandon().await;
         }
-        let is_young = |chain: &Chain| now_ms() < chain.began_ms() + self.plan.backup_every_s * 1_000;
-        let after_ms = self.newest_chain()?.filter(is_young).map(|chain| chain.newest().backup.unix_ms);
+        let before = self.newest_chain()?;
         if self.header.signer.is_none() {
-            self.header = header_of(self.common)?;
+            self.header = header_of(common)?;
         }
-        let start_notes =
-            async || ask_all(client, &shard_addresses(&client.map()), Request::Archive(Ask::Begin), timeout_ms).await;
-        patiently(self.common.timeout(), start_notes).await?;
+        let begin = Request::Archive(ask_as(self.folder.label()?.reader(), client.map().format, Ask::Begin));
+        let start_notes = async || ask_all(client, &shard_addresses(&client.map()), begin.clone(), timeout_ms).await;
+        patiently(common.timeout(), start_notes).await?;
 
         let mut cutter = Cutter::new(getrandom::u64()?);
         let made = cut_the_world(client, &mut cutter, timeout_ms).await;
         self.open = Some((cutter.take(), shard_addresses(&client.map())));
         let (cut, _) = made?;
         self.last_cut = Some(Instant::now());
-        let mut header = header_at(client, &cut, self.header.clone()).await?;
-        // Their names keep the backups' order, whatever the clock does.
-        let latest_ms = backups::list(self.folder)?.last().map_or(0, |last| last.unix_ms);
-        header.unix_ms = header.unix_ms.max(latest_ms as i64 + 1);
-        let (backup, Cut { take, shards: addresses, mut captures }) =
-            (Backup::at(self.folder, header.unix_ms as u64), cut);
-        captures.iter_mut().for_each(|captured| captured.directory = None);
-        let manifest = Manifest { take, parts: self.plan.part.count, after_ms };
-        on_a_thread(move || {
-            make_folder(&backup.folder)?;
-            write_json(&backup.cut_path(), &CutFile { header, addresses, captures })?;
-            write_json(&backup.manifest_path(), &manifest).map(|()| backup)
-        })
-        .await
+        let (folder, plan, header) = (self.folder.clone(), self.plan, self.header.clone());
+        let announcing = async {
+            let (header, clocks) = header_at(client, &cut, header).await?;
+            self.clock = Some((clocks.usual_ms, Instant::now()));
+            // A whole backup that seems to be of the future has no age.
+            let is_young = |chain: &Chain| {
+                let age_ms = (clocks.usual_ms + clocks::TOLERANCE_MS).checked_sub(chain.whole().span_ms().0);
+                age_ms.is_some_and(|age_ms| age_ms < clocks::TOLERANCE_MS + plan.backup_every_s * 1_000)
+            };
+            let after_ms = before.filter(is_young).map(|chain| chain.newest().backup.unix_ms);
+            let clocks_ms = Some((clocks.usual_ms, clocks.latest_ms));
+            let manifest = Manifest { take: cut.take, parts: plan.part.count, after_ms, clocks_ms };
+            let captures = cut.captures.iter().map(|it| Captured { directory: None, ..it.clone() }).collect();
+            let file = CutFile { header, addresses: cut.shards.clone(), captures };
+            on_a_thread(move || announce(&folder, plan, file, &manifest, clocks)).await
+        };
+        tokio::select! { backup = announcing => backup, never = keep_alive(client, &cut) => never }
     }
 
     async fn join(&self, deadline: Option<Instant>) -> Result<Backup> {
@@ -225,16 +239,20 @@ impl<'a> Taker<'a> {
     async fn save_part(&mut self, backup: &Backup) -> Result<Taken> {
         let (part, Manifest { take, after_ms, .. }) = (self.plan.part, backup.manifest()?);
         let CutFile { addresses, captures, .. } = read_json(&backup.cut_path())?;
-        let before = after_ms.map(|after_ms| Link::open(Backup::at(self.folder, after_ms))).transpose()?;
         let settlement = Settlement::of(captures.clone());
         let own = addresses.into_iter().zip(captures).filter(|(_, it)| part.has_shard((it.first_slot, it.last_slot)));
         let (shards, captures) = own.unzip();
         let cut = Cut { take, shards, captures };
         self.open = Some((take, cut.shards.clone()));
 
+        let (client, folder) = (&self.uplink.client(), self.folder.clone());
+        let own = Vec::from_iter(cut.captures.iter().map(|it| (it.first_slot, it.last_slot)));
+        let checking = on_a_thread(move || after_ms.map(|it| sound_chain(&folder, it, own)).transpose());
+        let before = tokio::select! { it = checking => it?.flatten(), never = keep_alive(client, &cut) => never };
+
         let (path, index_path) = (backup.text_path(part), backup.index_path(part));
         let (shards, read_shards) = mpsc::unbounded_channel();
-        let reader = Reader::new(self.client, &cut, settlement, AsLink(before.as_ref()));
+        let reader = Reader::new(client, &cut, settlement, AsLink(before.as_ref().map(Chain::newest)));
         let writing = on_a_thread(move || {
             let partial = Partial::beside(&path)?;
             let written =
@@ -243,34 +261,73 @@ impl<'a> Taker<'a> {
         });
         let saving = async { tokio::try_join!(reader.read_all(shards), writing) };
         let ((), (partial, path, (index, objects))) =
-            tokio::select! { saved = saving => saved?, never = keep_alive(self.client, &cut) => never };
+            tokio::select! { saved = saving => saved?, never = keep_alive(client, &cut) => never };
         let bytes = index.iter().map(|stored| stored.records.bytes + stored.mail.bytes).sum();
-        on_a_thread(move || partial.replace(&path, &[]).and_then(|()| write_json(&index_path, &index))).await?;
+        let finish = move || {
+            partial.replace(&path, &[])?;
+            index.iter().try_for_each(|stored| Piece { stored: stored.clone(), path: path.clone() }.verify())?;
+            write_json(&index_path, &index)
+        };
+        on_a_thread(finish).await?;
         self.open = None;
         let (unix_ms, is_increment) = (backup.unix_ms, after_ms.is_some());
         Ok(Taken { time: time(unix_ms), unix_ms, is_increment, objects, bytes, is_complete: backup.counts(), part })
     }
 
-    /// Whichever part finds the backup complete tells the shards, and prunes.
+    /// Whichever part finds the backup complete looks for it as a restore would, and tells the shards.
     async fn conclude(&self, backup: &Backup, taken: Taken) -> Result<Taken> {
+        self.folder.label()?;
         if !taken.is_complete {
             return Ok(taken);
         }
-        let (link, map) = (Link::open(backup.clone())?, self.client.map());
+        let (chain, client) = (Chain::open(self.folder, backup)?, self.uplink.client());
+        let (link, map, unix_ms) = (chain.newest(), client.map(), self.current_as_of(backup)?);
         let tell = |(address, slots): (Name, (Slot, Slot))| {
-            let ask =
-                Ask::Restorable { revision: link.ancestor_of(slots)?.stored.shard.revision, unix_ms: backup.unix_ms };
-            Some(self.client.request(call(&address, Request::Archive(ask), FREEZE_MS)))
+            let ask = Ask::Restorable { revision: link.ancestor_of(slots)?.stored.shard.revision, unix_ms };
+            Some(client.request(call(&address, Request::Archive(ask), FREEZE_MS)))
         };
         // A shard that misses this keeps its notes until the next.
         futures_util::future::join_all(shard_addresses(&map).into_iter().zip(map.slot_ranges()).filter_map(tell)).await;
-        let (folder, newest) = (self.folder.clone(), backup.clone());
-        let horizon_ms = now_ms().saturating_sub(self.plan.keep_days.as_millis().try_into().unwrap_or(u64::MAX));
-        if let Err(failure) = on_a_thread(move || pruning::prune(&folder, &newest, horizon_ms)).await {
-            warn(format_args!("warning: the archive could not be pruned: {failure:#}"));
-        }
         Ok(taken)
     }
+
+    /// The time that the archive's age counts from. A history that has stalled must raise the alert too.
+    fn current_as_of(&self, backup: &Backup) -> Result<u64> {
+        let (unix_ms, catalog) = (backup.span_ms().0, Catalog::read(self.folder)?);
+        let oldest_ms = backups::list(self.folder)?.first().map_or(unix_ms, |oldest| oldest.span_ms().0);
+        let copied = catalog.copied_until();
+        let latest_of = |part: Part| {
+            let own = copied.iter().filter(|(slots, _)| overlap(*slots, part.slots()).is_some());
+            own.map(|(_, until_ms)| *until_ms).fold(oldest_ms, u64::max)
+        };
+        let stalled_ms = Part::all(self.plan.part.count).map(latest_of).min().filter(|it| it + STALLED_MS < unix_ms);
+        stalled_ms.inspect(|it| warn(format_args!("warning: some history has not been saved since {}", time(*it))));
+        Ok(stalled_ms.unwrap_or(unix_ms))
+    }
+}
+
+/// Prunes, and makes the folder of a new backup.
+fn announce(folder: &Folder, plan: Plan, mut cut: CutFile, manifest: &Manifest, clocks: Clocks) -> Result<Backup> {
+    // Their names keep the backups' order, whatever the clocks do.
+    let latest_ms = backups::list(folder)?.last().map_or(0, |last| last.unix_ms);
+    let backup = Backup::at(folder, clocks.stamp_ms.max(latest_ms + 1));
+    cut.header.unix_ms = backup.unix_ms as i64;
+    // What is old by only one of the two clocks stays.
+    if let Err(failure) = pruning::prune(folder, clocks.usual_ms.min(clocks::own_ms()), plan) {
+        warn(format_args!("warning: the archive could not be pruned: {failure:#}"));
+    }
+    folder.take_over(plan.part, plan.keep_days)?;
+    make_folder(&backup.folder)?;
+    let written = write_json(&backup.cut_path(), &cut).and_then(|()| write_json(&backup.manifest_path(), manifest));
+    written.inspect_err(|_| _ = pruning::remove(&backup)).map(|()| backup)
+}
+
+/// The backup of that time, if a restore could read these shards from it. Otherwise an increment must hold them whole.
+fn sound_chain(folder: &Folder, unix_ms: u64, shards: Vec<Slots>) -> Result<Option<Chain>> {
+    let chain = Chain::open(folder, &Backup::at(folder, unix_ms))?;
+    let verified = chain.verify_shards(shards.into_iter());
+    let verified = verified.inspect_err(|cause| warn(format_args!("warning: shards are saved whole, since {cause:#}")));
+    Ok(verified.ok().map(|()| chain))
 }
 
 type ReadShards = mpsc::UnboundedReceiver<crate::everyday::backup::reading::ReadShard<Text>>;

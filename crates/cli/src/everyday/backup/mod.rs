@@ -1,6 +1,7 @@
 //! `lanternfall backup` and `lanternfall restore`. `lanternfall_model::backup` has the protocol.
 
 pub mod aside;
+pub mod clocks;
 mod partial;
 pub mod reading;
 mod register;

@@ -9,7 +9,7 @@ use lanternfall_model::backup::file::{Line, SetAside};
 use lanternfall_script::Compiler;
 use rustix::fs::{AtFlags, CWD, linkat};
 use std::cell::RefCell;
-use std::fs::{File, Permissions};
+use std::fs::{File, Metadata, Permissions};
 use std::io::{self, Seek, Write};
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::PermissionsExt;
@@ -62,9 +62,17 @@ fn check_record(line: &Line) -> Result<(), Error> {
 
 impl Partial {
     pub fn beside(path: &Path) -> anyhow::Result<Partial> {
-        let file = tempfile::tempfile_in(folder_of(path))
-            .and_then(|file| file.set_permissions(Permissions::from_mode(0o600)).map(|()| file));
-        file.map(Partial).with_context(|| format!("cannot write {}", path.display()))
+        let file =
+            tempfile::tempfile_in(folder_of(path)).with_context(|| format!("cannot write {}", path.display()))?;
+        // Some file systems take their modes from the mount, and refuse to change them.
+        let is_private = |found: io::Result<Metadata>| found.is_ok_and(|it| it.permissions().mode() & 0o077 == 0);
+        match file.set_permissions(Permissions::from_mode(0o600)) {
+            Err(cause) if !is_private(file.metadata()) && !is_private(folder_of(path).metadata()) => bail!(
+                "cannot make {} private ({cause}); mount its file system with modes that let only you read it",
+                path.display()
+            ),
+            _ => Ok(Partial(file)),
+        }
     }
 
     pub fn output(&self) -> io::Result<Output> {

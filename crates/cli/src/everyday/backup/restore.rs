@@ -5,7 +5,8 @@ use super::{aside, call, count, on_a_thread, progress, register, splitting, toke
 use crate::everyday::archive::chain::{Assembled, Moment};
 use crate::everyday::archive::meeting::Meeting;
 use crate::everyday::http::Http;
-use crate::everyday::mending::{erase::erase_again, erased};
+use crate::everyday::mending::erase::erase_again;
+use crate::everyday::mending::erased::{Erased, Erasures};
 use crate::everyday::{Common, archive, load};
 use crate::terminal::{time, warn};
 use anyhow::{Context, ensure};
@@ -63,17 +64,17 @@ pub async fn run(args: Args, common: &Common) -> anyhow::Result<()> {
         ensure!(args.part == Part::WHOLE, "only an archive's folder can be restored in parts");
         let (file_bytes, restore) = (file.metadata()?.len(), Restore::read(file)?);
         check_time(&restore.header, args.at)?;
-        return fill((restore, file_bytes), common.client().await?, &mut None, &args, common).await;
+        return fill((restore, file_bytes, Erased::default()), common.client().await?, &mut None, &args, common).await;
     }
-    let (moment, part, erased) = (Moment::choose(&args.file, args.at)?, args.part, erased::read(&args.file)?);
+    let (moment, part, erasures) = (Moment::choose(&args.file, args.at)?, args.part, Erasures::read(&args.file)?);
     let client = common.client().await?;
     archive::check_operator(&client, "restore")?;
     let mut meeting = if part.count > 1 { Some(Meeting::join(&client, moment.take(), part).await?) } else { None };
     let read = move || {
-        let Assembled { file, slots } = moment.assemble(part, &erased)?;
+        let Assembled { file, slots, erased } = moment.assemble(part, &erasures)?;
         let (file_bytes, mut restore) = (file.metadata()?.len(), Restore::read(file)?);
         restore.share(slots);
-        anyhow::Ok((restore, file_bytes))
+        anyhow::Ok((restore, file_bytes, erased))
     };
     let restored = async { fill(on_a_thread(read).await?, client, &mut meeting, &args, common).await }.await;
     if let Some(meeting) = meeting.filter(|_| restored.is_err()) {
@@ -150,13 +151,13 @@ async fn send_stages(
 }
 
 async fn fill(
-    (mut restore, file_bytes): (Restore<File>, u64),
+    (mut restore, file_bytes, erased): (Restore<File>, u64, Erased),
     mut client: Client,
     meeting: &mut Option<Meeting>,
     args: &Args,
     common: &Common,
 ) -> anyhow::Result<()> {
-    let (is_first, erased) = (args.part.is_first(), erased::read(&args.file)?);
+    let is_first = args.part.is_first();
     check_cluster(&client, &restore.header, common).await?;
     meet(meeting, Stage::Read).await.context("nothing was restored")?;
     if is_first {
@@ -170,6 +171,9 @@ async fn fill(
         if is_first {
             tell_every_shard(&client, |map| restore.beginning(map)).await?;
             tell_every_shard(&client, |map| restore.terms(map)).await?;
+            if args.file.is_dir() {
+                tell_every_shard(&client, |map| restore.age_of_archive(map)).await?;
+            }
             // Other parts need their tokens until they have done all.
             if meeting.is_none() {
                 notice = Some(settle_tokens(&mut client, &restore.header, args, common).await?);
@@ -191,8 +195,7 @@ async fn fill(
         anyhow::Ok((notice, kept))
     };
     let (notice, kept) = stages.await.context(STOPPED)?;
-    let erasure =
-        if is_first { erase_again(&client, &erased, (&args.file, args.at), TIMEOUT_MS).await } else { Ok(()) };
+    let erasure = if is_first { erase_again(&client, &erased, TIMEOUT_MS).await } else { Ok(()) };
     let Restore { header, summary, set_aside, .. } = restore;
     if let count @ 1.. = summary.suspended_handlers_left_out {
         warn(format_args!("warning: the version that wrote this backup left out {count} large suspended handlers"));

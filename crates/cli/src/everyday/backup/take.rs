@@ -1,5 +1,6 @@
 //! Taking a backup: have every shard log the same moment, and then read and write the shards side by side.
 
+use super::clocks::Clocks;
 use super::partial::{Partial, destination};
 use super::reading::{Form, Reader};
 use super::{PATIENCE, ask_all, call, lower_priority, on_a_thread, patiently, register};
@@ -105,18 +106,33 @@ pub async fn keep_alive(client: &Client, cut: &Cut) -> ! {
 }
 
 /// Adds the time, and what the cut's directory holds.
-pub async fn header_at(client: &Client, cut: &Cut, header: Header) -> Result<Header, Error> {
+pub async fn header_at(client: &Client, cut: &Cut, header: Header) -> Result<(Header, Clocks), Error> {
+    let clocks = Clocks::after_cut(client, &cut.shards).await?;
     let has_map = |(_, it): &(_, &Captured)| (it.first_slot..=it.last_slot).contains(&slot_of(MAP_OBJECT));
     let (shard, captured) = cut.shards.iter().zip(&cut.captures).find(has_map).expect("a cut covers the world");
     let Directory { map, revoked } = captured.directory.clone().unwrap_or_default();
-    let (format, unix_ms) = (map.format.max(client.map().format), jiff::Timestamp::now().as_millisecond());
+    let (format, unix_ms) = (map.format.max(client.map().format), clocks.stamp_ms as i64);
     let Lists { tokens, wards, suspended_creators } =
         patiently(PATIENCE, async || register::lists_at_cut(client, shard, cut.take).await).await?;
     // A restore is more cautious without it, so a shard that is away just now stops no backup.
     let history_since_ms = ask_all(client, &cut.shards, Backup::Archive(Ask::HistorySince), FREEZE_MS).await.ok();
     let history_since_ms = history_since_ms.and_then(|replies| replies.into_iter().filter_map(Reply::count).max());
     let (format, revoked_tokens) = (lanternfall_world::backup_format(format), revoked.into());
-    Ok(Header { format, unix_ms, revoked_tokens, tokens, wards, suspended_creators, history_since_ms, ..header })
+    let world = client.world();
+    Ok((
+        Header {
+            format,
+            unix_ms,
+            world,
+            revoked_tokens,
+            tokens,
+            wards,
+            suspended_creators,
+            history_since_ms,
+            ..header
+        },
+        clocks,
+    ))
 }
 
 /// The pages of a backup's one file.
@@ -147,7 +163,7 @@ async fn save(
     partial: Partial,
     path: &Path,
 ) -> anyhow::Result<Summary> {
-    let header = header_at(client, cut, header).await?;
+    let (header, _) = header_at(client, cut, header).await?;
     let unwritable = || format!("cannot write {}", path.display());
     let mut writer = Writer::begin(partial.output()?, header).with_context(unwritable)?;
     writer.summary.trades_paused_ms = frozen_for.as_millis() as u64;

@@ -1,86 +1,213 @@
-//! Who has been erased: the mark on an avatar, an archive's list of names, and what a restore leaves out for them.
+//! Who has been erased: the mark on an avatar, an archive's list of erasures, and what a restore leaves out for them.
+//!
+//! An erasure applies to one life of an avatar, and to the backups from before its end. Versions tell those, and no clock does.
 
 use crate::everyday::archive::folder::unless_absent;
 use anyhow::{Context, Result};
+use lanternfall_model::archive::chain::Shard;
 use lanternfall_model::backup::Object;
 use lanternfall_model::backup::file::Line;
 use lanternfall_model::presence::check_bare;
 use lanternfall_model::protocol::ObjectView;
-use lanternfall_model::{Name, OPERATOR, Packed, Set, is_bare, is_of_avatar, region_of};
+use lanternfall_model::things::owner_of;
+use lanternfall_model::{Map, Name, OPERATOR, Packed, Slot, is_bare, is_of_avatar, region_of, slot_of};
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
 use std::fs::File;
 use std::io::Write;
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::Path;
 
-const LIST: &str = "erased";
+/// One name to a line. An operator may add and remove names.
+const NAMES: &str = "erased";
+/// One `Erasure` to a line.
+const TERMS: &str = "erased.jsonl";
 
 /// All that is left of an erased avatar's state.
 pub fn mark() -> Packed {
     Packed::map([("erased", Packed::bool(true))])
 }
 
+fn has_mark(state: &Packed) -> bool {
+    state.field(b"erased") == Packed::bool(true).bytes()
+}
+
 pub fn is_marked(avatar: &ObjectView) -> bool {
-    avatar.state.field(b"erased") == Packed::bool(true).bytes()
+    has_mark(&avatar.state)
+}
+
+/// Which backups one run of `erase` applies to.
+#[derive(Serialize, Deserialize)]
+pub struct Erasure {
+    pub avatar: Name,
+    /// The lives of the avatar that were erased. Without any, it applies to every life.
+    pub lives: Vec<u32>,
+    /// The avatar's version once it was empty.
+    pub version: u64,
+}
+
+/// An archive's list, in order of slot. Version 0.4.0 listed only names.
+#[derive(Default)]
+pub struct Erasures(BTreeMap<(Slot, Name), Vec<Erasure>>);
+
+/// Whom a restore must erase again.
+#[derive(Default)]
+pub struct Erased {
+    pub avatars: Vec<Name>,
+    /// What they have placed in the backup, by owner.
+    pub things: Map<Name, Vec<Name>>,
+}
+
+impl Erased {
+    pub fn and(mut self, other: Erased) -> Erased {
+        self.avatars.extend(other.avatars);
+        other.things.into_iter().for_each(|(owner, things)| self.things.entry(owner).or_default().extend(things));
+        self
+    }
+}
+
+impl Erasures {
+    /// A backup's file has no list.
+    pub fn read(backup: &Path) -> Result<Erasures> {
+        let mut list = Erasures::default();
+        if !backup.is_dir() {
+            return Ok(list);
+        }
+        for name in lines_in(&backup.join(NAMES))? {
+            check_bare("avatar", &name).with_context(|| format!("{} is damaged", backup.join(NAMES).display()))?;
+            list.0.insert((slot_of(&name), name.into()), Vec::new());
+        }
+        // A line that a crash has cut short was never reported as written.
+        for erasure in
+            lines_in(&backup.join(TERMS))?.iter().filter_map(|line| serde_json::from_str::<Erasure>(line).ok())
+        {
+            let key = (slot_of(&erasure.avatar), erasure.avatar.clone());
+            list.0.entry(key).and_modify(|erasures| erasures.push(erasure));
+        }
+        Ok(list)
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    pub fn has(&self, avatar: &str) -> bool {
+        self.0.contains_key(&(slot_of(avatar), avatar.into()))
+    }
+
+    /// The name comes last, so that it never lacks its terms.
+    pub fn add(&mut self, archive: &Path, erasure: Erasure) -> Result<()> {
+        append(&archive.join(TERMS), &serde_json::to_string(&erasure)?)?;
+        if !self.has(&erasure.avatar) {
+            append(&archive.join(NAMES), &erasure.avatar)?;
+        }
+        self.0.entry((slot_of(&erasure.avatar), erasure.avatar.clone())).or_default().push(erasure);
+        Ok(())
+    }
 }
 
 /// Keeps erased players' data out of one shard's records. Their items and stays remain, for the erasure to burn and end.
 pub struct Blanker<'a> {
-    avatars: &'a Set<Name>,
-    /// An object's record comes before those of its belongings.
-    blanked: Set<Name>,
+    list: &'a Erasures,
+    shard: &'a Shard,
+    /// The records of each listed avatar and its attachments. The avatar's own decides, and may come after the others.
+    held: Map<Name, Vec<Line>>,
+    erased: Erased,
 }
 
 impl<'a> Blanker<'a> {
-    pub fn new(avatars: &'a Set<Name>) -> Self {
-        Blanker { avatars, blanked: Set::default() }
+    pub fn new(list: &'a Erasures, shard: &'a Shard) -> Self {
+        Blanker { list, shard, held: Map::default(), erased: Erased::default() }
     }
 
-    pub fn what_is_left_of(&mut self, mut line: Line) -> Option<Line> {
-        match &mut line {
-            Line::Object { id, contents, plans } if self.is_erased(id, contents) => {
-                contents.state = if is_bare(id) { mark() } else { Packed::EMPTY_MAP };
-                (contents.script, contents.state_version, contents.sensors, *plans) = Default::default();
-                self.blanked.insert(id.clone());
-            }
-            Line::Store { object, .. } | Line::Delivery { object, .. } | Line::Handler { object, .. }
-                if self.blanked.contains(object) =>
-            {
-                return None;
-            }
-            _ => {}
+    /// Returns the record, unless it must wait for `finish`.
+    pub fn pass(&mut self, line: Line) -> Option<Line> {
+        let (Line::Object { id, .. }
+        | Line::Store { object: id, .. }
+        | Line::Delivery { object: id, .. }
+        | Line::Handler { object: id, .. }) = &line
+        else {
+            return Some(line);
+        };
+        if self.list.is_empty() {
+            return Some(line);
         }
-        Some(line)
+        if let (Line::Object { .. }, Some(owner)) = (&line, owner_of(id).filter(|owner| self.list.has(owner))) {
+            self.erased.things.entry(owner.into()).or_default().push(id.clone());
+        }
+        if !is_of_avatar(id) || !self.list.has(region_of(id)) {
+            return Some(line);
+        }
+        self.held.entry(region_of(id).into()).or_default().push(line);
+        None
     }
 
-    /// A creator's object may have had the name before the player did.
-    fn is_erased(&self, id: &Name, object: &Object) -> bool {
-        self.avatars.contains(region_of(id)) && is_of_avatar(id) && (!is_bare(id) || object.creator == OPERATOR)
+    /// Returns what is left of the records that have waited.
+    pub fn finish(mut self) -> (Vec<Line>, Erased) {
+        let (mut rest, (first, last)) = (Vec::new(), self.shard.slots);
+        let own = self.list.0.range((first, Name::default())..).take_while(|((slot, _), _)| *slot <= last);
+        for ((_, avatar), erasures) in own {
+            let lines = self.held.remove(avatar).unwrap_or_default();
+            if applies(erasures, self.shard.revision, &lines) {
+                self.erased.avatars.push(avatar.clone());
+                rest.extend(lines.into_iter().filter_map(blank));
+            } else {
+                rest.extend(lines);
+            }
+        }
+        (rest, self.erased)
     }
 }
 
-fn text_in(archive: &Path) -> Result<String> {
-    let path = archive.join(LIST);
-    unless_absent(std::fs::read_to_string(&path)).with_context(|| format!("cannot read {}", path.display()))
-}
-
-/// One name to a line. A backup's file has no list.
-pub fn read(backup: &Path) -> Result<Vec<Name>> {
-    let text = if backup.is_dir() { text_in(backup)? } else { String::new() };
-    let names = text.trim_start_matches('\u{feff}').lines().map(str::trim).filter(|name| !name.is_empty());
-    let checked: Result<_, _> = names.map(|name| check_bare("avatar", name).map(|()| name.into())).collect();
-    checked.with_context(|| format!("{} is damaged", backup.join(LIST).display()))
-}
-
-pub fn add(archive: &Path, name: &Name) -> Result<()> {
-    if read(archive)?.contains(name) {
-        return Ok(());
+/// Whether a backup with these records of a player, and this revision of her shard, is from before any of her erasures.
+fn applies(erasures: &[Erasure], revision: u64, lines: &[Line]) -> bool {
+    let avatar = lines.iter().find_map(|line| match line {
+        Line::Object { id, contents, .. } if is_bare(id) => Some(contents),
+        _ => None,
+    });
+    // A creator's object may have had the name before the player did.
+    if avatar.is_some_and(|avatar| avatar.creator != OPERATOR) {
+        return false;
     }
-    let (text, path) = (text_in(archive)?, archive.join(LIST));
-    // An editor may have left the last line open.
-    let line = format!("{}{name}\n", if text.is_empty() || text.ends_with('\n') { "" } else { "\n" });
+    if erasures.is_empty() {
+        return !avatar.is_some_and(|avatar| has_returned(avatar, lines));
+    }
+    let life = avatar.and_then(|avatar| avatar.life).map(|life| life as u32);
+    let is_its_life = |it: &Erasure| it.lives.is_empty() || life.is_none_or(|life| it.lives.contains(&life));
+    erasures.iter().any(|erasure| revision < erasure.version && is_its_life(erasure))
+}
+
+/// For a name with no terms: the avatar has been emptied, and has got something since.
+fn has_returned(avatar: &Object, lines: &[Line]) -> bool {
+    let has_store = lines.iter().any(|line| matches!(line, Line::Store { object, .. } if is_bare(object)));
+    let has_more = avatar.state.fields().count() > 1 || !avatar.items.is_empty() || has_store;
+    has_mark(&avatar.state) && (has_more || avatar.script.is_some() || avatar.stay.is_some())
+}
+
+fn blank(mut line: Line) -> Option<Line> {
+    let Line::Object { id, contents, plans } = &mut line else { return None };
+    contents.state = if is_bare(id) { mark() } else { Packed::EMPTY_MAP };
+    (contents.script, contents.state_version, contents.sensors, *plans) = Default::default();
+    Some(line)
+}
+
+fn text_in(path: &Path) -> Result<String> {
+    unless_absent(std::fs::read_to_string(path)).with_context(|| format!("cannot read {}", path.display()))
+}
+
+fn lines_in(path: &Path) -> Result<Vec<String>> {
+    let text = text_in(path)?;
+    Ok(text.trim_start_matches('\u{feff}').lines().map(str::trim).filter(|it| !it.is_empty()).map(Into::into).collect())
+}
+
+fn append(path: &Path, line: &str) -> Result<()> {
+    let text = text_in(path)?;
+    // An editor or a crash may have left the last line open.
+    let line = format!("{}{line}\n", if text.is_empty() || text.ends_with('\n') { "" } else { "\n" });
     let append = || {
-        let mut file = File::options().append(true).create(true).mode(0o600).open(&path)?;
-        file.write_all(line.as_bytes()).and_then(|()| file.sync_all()).and_then(|()| File::open(archive)?.sync_all())
+        let mut file = File::options().append(true).create(true).mode(0o600).open(path)?;
+        file.write_all(line.as_bytes()).and_then(|()| file.sync_all())?;
+        File::open(crate::replacing::folder_of(path))?.sync_all()
     };
     append().with_context(|| format!("cannot write {}", path.display()))
 }

@@ -99,7 +99,7 @@ struct Report {
 struct Reverter<'a> {
     world: World<'a>,
     applies: bool,
-    erased: Set<Name>,
+    erased: erased::Erasures,
     suspended: Set<Name>,
 }
 
@@ -107,7 +107,7 @@ pub async fn run(args: Args, common: &Common) -> Result<()> {
     args.ids.iter().try_for_each(|id| check_id(id))?;
     let client = common.client().await?;
     check_operator(&client, "revert")?;
-    let (erased, mut saved) = (Set::from_iter(erased::read(&args.from)?), Saved::open(&args.from, args.at)?);
+    let (erased, mut saved) = (erased::Erasures::read(&args.from)?, Saved::open(&args.from, args.at)?);
     let objects = read(&mut saved, &args)?;
     let (world, suspended) =
         (World { client: &client, timeout_ms: common.timeout_ms as u32 }, client.suspended().await?);
@@ -173,8 +173,7 @@ impl Reverter<'_> {
     async fn is_erased(&self, id: &str) -> Result<bool, Error> {
         let avatar = Name::from(region_of(id));
         Ok(is_of_avatar(id)
-            && (self.erased.contains(&avatar)
-                || self.world.view(&avatar).await?.is_some_and(|it| erased::is_marked(&it))))
+            && (self.erased.has(&avatar) || self.world.view(&avatar).await?.is_some_and(|it| erased::is_marked(&it))))
     }
 
     async fn try_once(&self, then: &Then, report: &mut Report) -> Result<(), Error> {

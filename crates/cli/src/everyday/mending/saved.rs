@@ -20,11 +20,16 @@ impl Saved {
     /// A damaged backup is refused here.
     pub fn open(path: &Path, at_ms: Option<u64>) -> Result<Saved> {
         let file = match path.is_dir() {
-            true => Moment::choose(path, at_ms)?.assemble(Part::WHOLE, &[])?.file,
+            true => Moment::choose(path, at_ms)?.assemble(Part::WHOLE, &Default::default())?.file,
             false => load::open(path).with_context(|| format!("cannot read {}", path.display()))?,
         };
         let records = Records::check(file)?;
         check_time(&records.header, at_ms).map(|()| Saved(records))
+    }
+
+    /// The id of its world, which a file of version 0.4.0 does not have.
+    pub fn world(&self) -> Option<u32> {
+        self.0.header.world
     }
 
     pub fn unix_ms(&self) -> u64 {

@@ -95,7 +95,7 @@ impl Ledger {
     /// Comes before the effect applies, and after it has been given its revision.
     #[inline(always)]
     pub(in crate::ledger) fn note_for_archive(&mut self, effect: &Effect) {
-        if self.archive.kept.is_some() {
+        if self.archive.kept().is_some() {
             self.note_change(effect);
         }
     }
@@ -178,11 +178,11 @@ impl Ledger {
     }
 
     fn notes_mut(&mut self) -> &mut Notes {
-        &mut self.archive.kept.as_mut().expect("only an archived shard takes notes").notes
+        &mut self.archive.keeping.kept_mut().expect("only an archived shard takes notes").notes
     }
 
     fn add_note(&mut self, note: Note) {
-        if let Some(kept) = &mut self.archive.kept {
+        if let Some(kept) = self.archive.keeping.kept_mut() {
             kept.notes.add(note, self.revision, kept.bytes_max);
         }
     }

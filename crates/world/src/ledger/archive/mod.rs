@@ -3,14 +3,17 @@
 //! Both are bounded, so an archiver that is slow or gone costs a gap or a larger increment, and delays no one.
 
 mod changes;
+mod keeping;
 mod unread;
 
 pub use changes::{Note, Notes};
+pub use keeping::{LAPSE_MS, UNNAMED};
 
 use super::Ledger;
 use super::history::History;
 use crate::table::Table;
 use bytes::Bytes;
+use keeping::{Keeping, Reader};
 use lanternfall_model::archive::Mark;
 use lanternfall_model::{Name, Slot, slot_of};
 use serde::{Deserialize, Serialize};
@@ -19,7 +22,7 @@ use unread::Unread;
 
 #[derive(Serialize, Deserialize)]
 pub enum ArchiveEffect {
-    /// The archiver has saved the rows up to this revision. The first of these begins the keeping.
+    /// As `ReadBy`, in format 9, which takes all archives for one.
     Read { revision: u64, bytes_max: usize },
     /// The archiver has been away too long.
     Lapse,
@@ -31,13 +34,14 @@ pub enum ArchiveEffect {
     HeldFor { id: Name, hold: u64, by: Name },
     /// As in `Ask::Restore`.
     Restore { history_since_ms: u64 },
+    /// This archive has saved the rows up to this revision. The first of these begins the keeping.
+    ReadBy { reader: u64, revision: u64, bytes_max: usize },
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Archive {
-    /// There is none without an archiver.
-    kept: Option<Box<Kept>>,
-    /// The time of the newest backup that can be restored, or 0.
+    keeping: Keeping,
+    /// The time of the newest backup that can be restored. It is 0 if the world has never been archived.
     pub restorable_ms: u64,
     /// For each hold of a client's transfer, its object and that client's holder.
     askers: Table<u64, (Name, Name)>,
@@ -58,23 +62,28 @@ pub struct Kept {
 impl Archive {
     #[inline]
     pub fn kept(&self) -> Option<&Kept> {
-        self.kept.as_deref()
+        self.keeping.kept()
+    }
+
+    /// How far that archive has read as far as the log says, and when that was logged.
+    pub fn last_read_by(&self, name: u64) -> Option<(u64, u64)> {
+        self.keeping.readers().iter().find(|reader| reader.name == name).map(|reader| (reader.revision, reader.at_ms))
     }
 
     /// Whether a snapshot can leave it out.
     pub(super) fn is_empty(&self) -> bool {
-        let Archive { kept, restorable_ms, askers, restored_since_ms } = self;
-        kept.is_none() && *restorable_ms == 0 && askers.is_empty() && restored_since_ms.is_none()
+        let Archive { keeping, restorable_ms, askers, restored_since_ms } = self;
+        keeping.kept().is_none() && *restorable_ms == 0 && askers.is_empty() && restored_since_ms.is_none()
     }
 
     /// An archiver begins afresh with a restored world.
     pub(super) fn note_restoring(&mut self) {
-        self.kept = None;
+        self.keeping = Keeping::Nothing;
     }
 
     /// The ring has no more room for this chunk.
     pub(super) fn take_evicted(&mut self, chunk: Bytes) {
-        if let Some(kept) = &mut self.kept {
+        if let Some(kept) = self.keeping.kept_mut() {
             kept.unread.push(chunk, kept.bytes_max);
         }
     }
@@ -93,11 +102,11 @@ impl Archive {
     /// Its rows, each encoded, in no order.
     pub(super) fn rows(&self) -> Vec<Vec<u8>> {
         use lanternfall_model::wire::encode;
-        let Archive { kept, restorable_ms, askers, restored_since_ms } = self;
+        let Archive { keeping, restorable_ms, askers, restored_since_ms } = self;
         let mut rows = Vec::from_iter(askers.iter().map(|row| encode(&row)));
         rows.push(encode(&(restorable_ms, restored_since_ms)));
-        if let Some(Kept { bytes_max, read_at_ms, unread, notes }) = kept.as_deref() {
-            rows.push(encode(&(bytes_max, read_at_ms, unread)));
+        if let Some(Kept { bytes_max, read_at_ms, unread, notes }) = keeping.kept() {
+            rows.push(encode(&(bytes_max, read_at_ms, unread, keeping.readers())));
             rows.extend(notes.rows());
         }
         rows
@@ -122,15 +131,22 @@ impl Ledger {
         let Ledger { archive, history, revision: now, .. } = self;
         match effect {
             ArchiveEffect::Read { revision, bytes_max } => {
-                let kept = archive.kept.get_or_insert_with(|| Box::new(Kept::new(history, *now)));
+                if archive.kept().is_none() {
+                    archive.keeping = Keeping::ForOne(Box::new(Kept::new(history, *now)));
+                }
+                let kept = archive.keeping.kept_mut().expect("it has just been made");
                 kept.bytes_max = bytes_max;
                 kept.read_at_ms = self.clock_ms;
                 kept.unread.note_read(revision, bytes_max);
             }
-            ArchiveEffect::Lapse => archive.kept = None,
+            ArchiveEffect::ReadBy { reader: name, revision, bytes_max } => {
+                let reader = Reader { name, revision, at_ms: self.clock_ms };
+                archive.keeping.note(reader, bytes_max, || Kept::new(history, *now));
+            }
+            ArchiveEffect::Lapse => archive.keeping = Keeping::Nothing,
             ArchiveEffect::Restorable { revision, unix_ms } => {
                 archive.restorable_ms = unix_ms;
-                archive.kept.iter_mut().for_each(|kept| kept.notes.forget_up_to(revision, *now));
+                archive.keeping.kept_mut().into_iter().for_each(|kept| kept.notes.forget_up_to(revision, *now));
             }
             ArchiveEffect::By(by) => history.push_holder(&by, mark, |chunk| archive.take_evicted(chunk)),
             ArchiveEffect::HeldFor { id, hold, by } => archive.askers.insert(hold, (id, by)),

@@ -11,7 +11,7 @@ use std::collections::VecDeque;
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Unread {
-    /// The archiver has saved the rows up to this revision.
+    /// Every archive has saved the rows up to this revision.
     pub read: u64,
     /// Oldest first, each with its last row's mark. The ring's chunks follow them.
     chunks: VecDeque<(Bytes, Mark)>,

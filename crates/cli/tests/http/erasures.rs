@@ -1,0 +1,125 @@
+//! An erasure applies to one world, to one life of an avatar, and to the backups from before it.
+
+use crate::archive::{archive_once, with};
+use crate::backup::{command, succeed};
+use crate::cluster::{Cluster, lanternfall, refusal, wait_for};
+use crate::world::Visitor;
+use serde_json::{Value, json};
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+const BODY: &str = r#"return {
+    nap = function(self, event) self.state.naps = true; world.sleep(event.args); self.state._address = "Elm Street" end,
+    letter = function(_, event) error({ code = event.args, message = "the mailbox is away" }) end,
+    post = function(_, event) world.send("ada", "letter", event.args) end,
+}"#;
+
+fn found() -> Cluster {
+    Cluster::start_with(&["--nodes", "4", "--shards-per-node", "1"])
+}
+
+fn start() -> (Cluster, PathBuf) {
+    let cluster = found();
+    cluster.ok(1, "PUT", "/v1/scripts/body", BODY);
+    cluster.ok(1, "PUT", "/v1/objects/town:post", json!({ "script": "body" }));
+    let ada = json!({ "script": "body", "state": { "name": "Ada" }, "items": { "coins": 5 } });
+    cluster.ok(1, "PUT", "/v1/objects/ada", ada);
+    let dir = cluster.dir().join("archive");
+    (cluster, dir)
+}
+
+pub fn erase(cluster: &Cluster, avatar: &str, from: &Path) -> Command {
+    let mut command = lanternfall();
+    command.args(["erase", avatar, "--timeout-ms", "60000", "--from"]).arg(from).arg("--cluster").arg(cluster.path());
+    command
+}
+
+fn restored(dir: &Path, options: &[&str]) -> Cluster {
+    let mut new = found();
+    succeed(with(command("restore", &new, dir), options));
+    new.wait_until_up();
+    new
+}
+
+/// Her state and her items.
+fn ada(cluster: &Cluster) -> [Value; 2] {
+    let view = cluster.ok(1, "GET", "/v1/objects/ada", "");
+    [view["state"].clone(), view["items"].clone()]
+}
+
+fn empty() -> [Value; 2] {
+    [json!({ "erased": true }), json!({})]
+}
+
+fn failures(cluster: &Cluster) -> [usize; 2] {
+    let list = cluster.ok(1, "GET", "/v1/objects/ada/failed", "");
+    ["failed", "retrying"].map(|kind| list[kind].as_array().unwrap().len())
+}
+
+#[test]
+fn an_erasure_in_one_world_reaches_no_other() {
+    let (real, dir) = start();
+    let file = dir.with_extension("jsonl");
+    archive_once(&real, &dir, &[]);
+    succeed(command("backup", &real, &file));
+    let test = restored(&dir, &[]);
+    for from in [&dir, &file] {
+        assert!(refusal(&mut erase(&test, "ada", from)).contains("another world"));
+    }
+    assert!(!dir.join("erased").exists() && ada(&test) == ada(&real));
+}
+
+#[test]
+fn a_restore_erases_a_player_only_in_backups_from_before_she_came_back() {
+    let (old, dir) = start();
+    let before = archive_once(&old, &dir, &[]);
+    succeed(erase(&old, "ada", &dir));
+    old.ok(1, "PATCH", "/v1/objects/ada", json!({ "mint": { "coins": 500 }, "set": { "level": 3 } }));
+    archive_once(&old, &dir, &[]);
+    // Version 0.4.0 listed only the name.
+    for has_terms in [true, false] {
+        if !has_terms {
+            fs::remove_file(dir.join("erased.jsonl")).unwrap();
+        }
+        assert_eq!(ada(&restored(&dir, &[])), ada(&old));
+        assert_eq!(ada(&restored(&dir, &["--at", before["time"].as_str().unwrap()])), empty());
+    }
+}
+
+#[test]
+fn a_chain_brings_back_no_handler_or_failure_of_an_erased_player() {
+    let (old, dir) = start();
+    old.ok(1, "POST", "/v1/objects/town:post/events/post", json!({ "args": "denied" }));
+    wait_for("the failure", || (failures(&old) == [1, 0]).then_some(()));
+    Visitor::operator(&old, 1).send("POST /v1/objects/ada/events/nap?timeout_ms=300", json!({ "args": 600_000 }));
+    wait_for("the nap", || ada(&old)[0].get("naps").cloned());
+    for is_increment in [false, true] {
+        assert_eq!(archive_once(&old, &dir, &[])["is_increment"], is_increment);
+    }
+    fs::write(dir.join("erased"), "ada\n").unwrap();
+    let new = found();
+    let summary = succeed(command("restore", &new, &dir));
+    assert_eq!(summary["suspended_handlers"], 0, "{summary}");
+}
+
+#[test]
+fn an_erasure_leaves_no_delivery_that_could_become_a_failure() {
+    let (cluster, dir) = start();
+    archive_once(&cluster, &dir, &[]);
+    for code in ["denied", "timeout", "timeout"] {
+        cluster.ok(1, "POST", "/v1/objects/town:post/events/post", json!({ "args": code }));
+    }
+    let tries = || cluster.ok(1, "GET", "/v1/objects/ada/failed", "")["retrying"][0]["tries"].as_u64();
+    wait_for("a long pause between tries", || tries().filter(|tries| *tries >= 6));
+    succeed(erase(&cluster, "ada", &dir));
+    assert_eq!((ada(&cluster), failures(&cluster)), (empty(), [0, 0]));
+}
+
+#[test]
+fn a_name_that_is_only_mentioned_is_not_erased() {
+    let (cluster, dir) = start();
+    archive_once(&cluster, &dir, &[]);
+    assert!(refusal(&mut erase(&cluster, "Ada", &dir)).contains("These objects mention the name: ada"));
+    assert_eq!(cluster.request(1, "GET", "/v1/objects/Ada", &[], "").0, 404);
+}
