@@ -1,11 +1,13 @@
-//! The parts of a write that mend an object: its stores, its `state_version`, and a new unique item.
+//! The parts of a write that mend an object: its stores, its `state_version`, and a new unique item. And the guard under which a
+//! command changes an object that it has read.
 
 use crate::items::{check_item, creator_of, name_for};
 use crate::limits::{KEYS_PER_WRITE, PROPERTIES_BYTES};
-use crate::protocol::{Op, Supply};
+use crate::protocol::{Op, Supply, Transfer};
 use crate::stores::check_key;
 use crate::{Code, Error, Name, Packed, Value, check_name};
 use serde::{Deserialize, Serialize};
+use std::ops::RangeFrom;
 
 /// A write with any of those parts. All of it applies together, or nothing does.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -18,6 +20,52 @@ pub struct Mend {
     /// Leaves the object with no script, and so with no timers, watches or sensors.
     pub removes_script: bool,
 }
+
+/// What a command has read of an object. An id can be deleted and made again, so the owner checks this before the change.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Guard {
+    /// The low bits of the version at which the object was made.
+    pub life: u32,
+    /// With this, the object must also have no unfinished `_init` or `_upgrade`.
+    pub state_version: Option<u32>,
+}
+
+/// A change that an operator makes under a guard. Guards do not nest, so that decoding one cannot recurse.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Guarded {
+    Mend(Mend),
+    Transfer(Transfer),
+    Delete,
+}
+
+impl Guard {
+    pub fn around(self, change: Guarded) -> Op {
+        Op::Guarded(Box::new((self, change)))
+    }
+}
+
+impl Guarded {
+    pub fn into_op(self) -> Op {
+        match self {
+            Guarded::Mend(mend) => mend.into_op(),
+            Guarded::Transfer(transfer) => Op::Transfer(Box::new(transfer)),
+            Guarded::Delete => Op::Delete,
+        }
+    }
+}
+
+/// What a guard checks, as it is now.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Standing {
+    pub life: u32,
+    pub state_version: u32,
+    /// Its `_init` has not finished, or its `_upgrade` is half done.
+    pub is_starting: bool,
+}
+
+/// A command that needs several writes gives the object one of these for its `state_version` until the last. No script fits that,
+/// so no handler runs on a part of the change, even if the command dies. Each run draws its own.
+pub const CLOSED_FOR_MENDING: RangeFrom<u32> = u32::MAX - (1 << 24)..;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]

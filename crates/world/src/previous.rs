@@ -9,6 +9,11 @@ const PREVIOUS: Format = Format(9);
 const _: () =
     assert!(PREVIOUS.0 == Formats::OF_THIS_BUILD.oldest.0, "this file is for a format that is no longer spoken");
 
+/// An owner of 0.4.0 cannot read `Op::Guarded`, `Ask::Standing` or `Ask::Tenants`.
+pub fn lacks_guards(format: Format) -> bool {
+    format <= PREVIOUS
+}
+
 /// The format of a backup of a world in this format.
 pub fn backup_format(format: Format) -> u32 {
     if format <= PREVIOUS { 8 } else { lanternfall_model::backup::file::FORMAT }

@@ -1,5 +1,6 @@
 //! How a script's object stores its versions, and which state a version can take over.
 
+use lanternfall_model::mending::CLOSED_FOR_MENDING;
 use lanternfall_model::source::{DELETED_SOURCE, DROPPED_MARK};
 use lanternfall_model::{Code, Error, Name, Packed, Value, format_name, limits, wire};
 use lanternfall_script::{Script, Sealed};
@@ -123,6 +124,10 @@ pub fn check_upgradable(from: u32, script: &Script) -> Result<(), Error> {
 /// Checks that the script can take an object whose state has this version, at once or after its `_upgrade`.
 pub fn check_fit(id: &Name, version: u32, script: &Script) -> Result<(), Error> {
     let (name, own) = (&script.name, script.state_version());
+    if version != own && CLOSED_FOR_MENDING.contains(&version) {
+        let advice = "if that lasts, an operator must run `lanternfall revert` again";
+        return Err(Code::Refused.because(format!("{id} is closed while it is being reverted; {advice}")));
+    }
     let misfit = match version.cmp(&own) {
         Ordering::Greater => format!("newer than script {name}"),
         Ordering::Less if !script.has_handler(&UPGRADE) => format!("older than script {name}, which has no `_upgrade`"),

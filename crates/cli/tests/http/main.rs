@@ -41,6 +41,7 @@ mod presence;
 mod privacy;
 mod regions;
 mod restores;
+mod reverts;
 mod revoked;
 mod role_sweep;
 mod role_table;

@@ -182,17 +182,15 @@ fn a_hundred_shops_that_a_bad_upgrade_has_emptied_sell_again_after_a_rollback_an
         assert_eq!(buy(id).ok()["result"], at + 1);
     }
 
-    // A store that needs several writes is safe only while no handler runs.
+    // This store needs several writes.
     (0..3).for_each(|n| {
         _ = patch(&cluster, "r0:shop", json!({ "stores": { "spam": keys(900 * n..900 * (n + 1), json!(1)) } }))
     });
     let (code, reports) = revert(&cluster, dir, &["--at", &at, "r0:shop", "r0:never", "--apply"]);
     assert_eq!(
-        (code, reports[0]["error"]["code"].as_str(), reports[1]["error"]["code"].as_str()),
-        (Some(1), Some("not_found"), Some("limit"))
+        (code, reports[0]["error"]["code"].as_str(), reports[1]["status"].as_str()),
+        (Some(1), Some("not_found"), Some("reverted"))
     );
-    cluster.ok(1, "PUT", "/v1/creators/wren", json!({ "suspended": true }));
-    assert_eq!(revert(&cluster, dir, &["--at", &at, "r0:shop", "--apply"]).0, Some(0));
     assert_eq!(revert(&cluster, dir, &["--at", &at, "r0:shop"]).1[0]["status"], "same");
 }
 
@@ -253,6 +251,9 @@ async fn an_export_of_a_quiet_world_has_each_object_and_entry_as_a_read_shows_it
         OBJECTS / 100 + 20_000
     );
     assert_eq!(exported(&file, &["--creator", "operator", "--script", "door"]).len(), 0);
+    for filter in ["--creator", "--script", "--region"] {
+        assert!(refusal(&mut export(&file, &[filter, "Door"])).contains("no object of the backup"), "{filter}");
+    }
     assert_eq!(exported(&file, &["--mentions", "p8"]).len(), 3);
     std::fs::write(&file, std::fs::read_to_string(&file).unwrap().replacen("rock2\"", "rock3\"", 1)).unwrap();
     assert!(refusal(&mut export(&file, &[])).contains("damaged"));
@@ -299,6 +300,9 @@ fn an_erased_player_leaves_an_empty_avatar_and_is_erased_again_after_a_restore()
                 json!({ "id": "ada", "script": null, "creator": "operator", "state": { "erased": true }, "items": {}, "version": null })
             ]
         );
+        for filter in ["--creator", "--script", "--region"] {
+            assert!(refusal(&mut export(&file, &[filter, "Door"])).contains("no object of the backup"), "{filter}");
+        }
         assert_eq!(exported(&file, &["--mentions", "ada"]).len(), 3);
         let operator = Visitor::operator(cluster, 1);
         assert_eq!(operator.get("/v1/avatars/ada/region")["region"], Value::Null);

@@ -59,6 +59,11 @@ pub enum Ask {
     BeginFor { reader: u64 },
     /// As `Rows`, for one of several archives. Since format 10.
     RowsFor { reader: u64, slots: Slots, after: u64 },
+    /// Since format 10, as is the next. That of the request's object, in `Answer::Standing`.
+    Standing,
+    /// This creator's objects in the region that the request names, apart from things, in order from the id past `after`.
+    /// Answered with `Answer::Lives`: up to `LIST_PAGE` of them, all of one moment.
+    Tenants { creator: Name, after: Name },
 }
 
 impl Ask {
@@ -76,6 +81,9 @@ pub enum Answer {
         parts: Vec<(Attendance, u32)>,
         is_restored: bool,
     },
+    /// None if there is no such object.
+    Standing(Option<crate::mending::Standing>),
+    Lives(Vec<(Name, u32)>),
 }
 
 impl Answer {
@@ -89,6 +97,8 @@ impl Answer {
             Answer::Rows(rows) => rows.rows.iter().map(Row::bytes).sum(),
             Answer::Changes(changes) => changes.page.bytes,
             Answer::Attendance { parts, .. } => 64 * parts.len(),
+            Answer::Standing(_) => 0,
+            Answer::Lives(lives) => lives.iter().map(|(id, _)| 32 + id.len()).sum(),
         }
     }
 }

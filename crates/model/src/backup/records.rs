@@ -18,6 +18,7 @@ pub struct Records<F> {
 pub enum Kind {
     Object,
     Store,
+    Handler,
 }
 
 impl Kind {
@@ -26,6 +27,7 @@ impl Kind {
         let word = match self {
             Kind::Object => "object\"",
             Kind::Store => "store\"",
+            Kind::Handler => "handler\"",
         };
         text.strip_prefix("{\"").is_none_or(|rest| rest.starts_with(word))
     }

@@ -9,7 +9,7 @@ pub mod frame;
 pub mod since;
 
 use lanternfall_model::backup::file::Line;
-use lanternfall_model::{Error, limits};
+use lanternfall_model::{Error, Name, limits};
 use lanternfall_script::{Purpose, Script};
 
 pub const DORMANT_UNTIL_MS: u64 = limits::COUNT_END;
@@ -25,6 +25,11 @@ pub fn check_record(line: &Line, compile: Compile) -> Result<(), Error> {
         Line::Source(source) => check_code(&source.name, &source.text),
         _ => Ok(()),
     }
+}
+
+/// Whether a backup's suspended handler is an `_init` or an `_upgrade`.
+pub fn is_frame_of_start(object: &Name, frame: &[u8]) -> Result<bool, Error> {
+    frame::HandlerFrame::decode(object, frame).map(|(frame, margins)| frame.is_init && margins.orphan.is_none())
 }
 
 #[cfg(test)]

@@ -166,6 +166,7 @@ pub fn check_request(caller: &Caller, id: &str, op: &Op) -> Result<(), Error> {
             offer.check()
         }
         Op::Withdraw { avatar } => check_speaker(holder, Some(avatar)),
+        Op::Guarded(_) => unreachable!("its guard comes off first"),
         Op::Write(write) => check_write(write),
         Op::Place(_) | Op::Stay if holder.role == Role::Creator => {
             allow(false, "only a login token or a game server knows where avatars are")

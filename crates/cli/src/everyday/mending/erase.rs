@@ -47,6 +47,7 @@ pub async fn run(Args { avatar, from }: Args, common: &Common) -> Result<()> {
     let client = common.client().await?;
     check_operator(&client, "erase")?;
     let world = World { client: &client, timeout_ms: common.timeout_ms as u32 };
+    world.check_guards("erase")?;
     let (own_world, advice) = (client.world().context("the cluster is still starting")?, "Give a backup of this world");
     if from.is_dir() {
         Folder::open(&from)?.check_world(own_world, advice)?;

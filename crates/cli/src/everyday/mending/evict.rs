@@ -1,6 +1,7 @@
 //! `lanternfall evict`: deletes a creator's objects in a region, and keeps their items.
 //!
 //! Each round reads the region anew, so a change whose answer was lost is never made twice, and a run that stopped can be repeated.
+//! Only a reading that finds none of the creator's objects ends the command with success.
 
 use super::live::{World, persistently};
 use crate::everyday::Common;
@@ -8,9 +9,11 @@ use crate::everyday::archive::check_operator;
 use crate::everyday::backup::{progress, unexpected};
 use anyhow::{Result, bail, ensure};
 use futures_util::{StreamExt, stream};
+use lanternfall_model::archive::{Answer, Ask};
 use lanternfall_model::limits::LIST_PAGE;
+use lanternfall_model::mending::{Guard, Guarded};
 use lanternfall_model::presence::check_bare;
-use lanternfall_model::protocol::{Op, Reply, Transfer};
+use lanternfall_model::protocol::Transfer;
 use lanternfall_model::{Code, Error, Items, Name, check_id, check_name, is_bare, region_of};
 use std::time::Duration;
 
@@ -38,6 +41,7 @@ pub struct Args {
 /// What a round has done.
 #[derive(Default)]
 struct Round {
+    found: usize,
     deleted: usize,
     failures: Vec<Error>,
 }
@@ -48,6 +52,7 @@ pub async fn run(args: Args, common: &Common) -> Result<()> {
     let client = common.client().await?;
     check_operator(&client, "evict")?;
     let world = World { client: &client, timeout_ms: common.timeout_ms as u32 };
+    world.check_guards("evict")?;
     let Some(keeper) = persistently(async || world.view(to).await).await? else {
         bail!(Code::NotFound.because(format!("there is no object {to} to take the items")))
     };
@@ -59,9 +64,9 @@ pub async fn run(args: Args, common: &Common) -> Result<()> {
     let (mut evicted, mut last_failure) = (0, None);
     // The last round only makes sure that the one before has left nothing.
     for round in 0..=ROUNDS {
-        let Round { deleted, mut failures } = args.clear(world).await?;
+        let Round { found, deleted, mut failures } = args.clear(world).await?;
         evicted += deleted;
-        if deleted == 0 && failures.is_empty() {
+        if found == 0 {
             let text = format!("evicted {evicted} objects of {creator} from {region}");
             common.answer(serde_json::json!({ "evicted": evicted }), text);
             return Ok(());
@@ -88,18 +93,20 @@ impl Args {
         // Its length grows as the pages come.
         let progress = progress(0);
         loop {
-            let list = || Op::List { after: after.clone(), limit: LIST_PAGE as u32 };
+            let list = || Ask::Tenants { creator: self.creator.clone(), after: after.clone() }.into_op();
+            world.check_guards("evict")?;
             let page = persistently(async || world.ask(&self.region, list()).await).await?;
-            let Reply::Ids(ids) = page else { return Err(unexpected()) };
-            let evictions = stream::iter(ids.iter().filter(|id| self.may_evict(id))).map(|id| self.evict(world, id));
-            progress.inc_length(ids.iter().filter(|id| self.may_evict(id)).count() as u64);
+            let Some(Answer::Lives(lives)) = Answer::of(page) else { return Err(unexpected()) };
+            let evictions = stream::iter(&lives).map(|(id, life)| self.evict(world, id, *life));
+            round.found += lives.len();
+            progress.inc_length(lives.len() as u64);
             for outcome in evictions.buffer_unordered(AT_ONCE).inspect(|_| progress.inc(1)).collect::<Vec<_>>().await {
                 match outcome {
                     Ok(is_deleted) => round.deleted += usize::from(is_deleted),
                     Err(error) => round.failures.push(error),
                 }
             }
-            let Some(last) = ids.last().filter(|_| ids.len() == LIST_PAGE) else {
+            let Some((last, _)) = lives.last().filter(|_| lives.len() == LIST_PAGE) else {
                 progress.finish_and_clear();
                 return Ok(round);
             };
@@ -107,13 +114,14 @@ impl Args {
         }
     }
 
-    /// Says whether the object was the creator's. A delete fails while its object holds anything, so no item is lost.
-    async fn evict(&self, world: World<'_>, id: &Name) -> Result<bool, Error> {
-        let Some(view) = world.view(id).await?.filter(|view| view.creator == self.creator) else { return Ok(false) };
+    /// Says whether the object was still there. A delete fails while its object holds anything, so no item is lost.
+    async fn evict(&self, world: World<'_>, id: &Name, life: u32) -> Result<bool, Error> {
+        let Some(view) = world.view(id).await? else { return Ok(false) };
+        let guard = Guard { life, state_version: None };
         if !view.items.is_empty() {
             let transfer = Transfer { to: self.to.clone(), give: view.items.counts(), take: Items::NONE };
-            world.ask(id, Op::Transfer(Box::new(transfer))).await?;
+            world.ask(id, guard.around(Guarded::Transfer(transfer))).await?;
         }
-        world.ask(id, Op::Delete).await.map(|_| true)
+        world.ask(id, guard.around(Guarded::Delete)).await.map(|_| true)
     }
 }

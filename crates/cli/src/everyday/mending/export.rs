@@ -4,13 +4,14 @@ use super::saved::Saved;
 use crate::everyday::Common;
 use crate::everyday::archive::moment;
 use crate::terminal::{is_output_lost, json, say};
-use anyhow::Result;
+use anyhow::{Result, bail};
 use lanternfall_model::backup::{Object, StorePart};
 use lanternfall_model::items::is_named_by;
 use lanternfall_model::protocol::ObjectView;
-use lanternfall_model::{Name, Packed, Set, region_of};
+use lanternfall_model::{Code, Name, Packed, Set, region_of};
 use serde_json::{Value as Json, json};
 use std::path::PathBuf;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 /// Lines are printed in runs of about this size.
 const PRINTED_BYTES: usize = 1 << 16;
@@ -122,8 +123,14 @@ pub async fn run(args: Args, _: &Common) -> Result<()> {
     let (mut saved, mut printer) = (Saved::open(&args.from, args.at)?, Printer::default());
     // A store's lines name only its object, so these filters need the ids.
     let mut selected = (args.creator.is_some() || args.script.is_some()).then(Set::default);
-    let pick =
-        |id: Name, object| args.selects(&id, &object).then(|| (id.clone(), args.text_of(line_of_object(id, object))));
+    let [has_creator, has_script, has_region] = [(); 3].map(|()| AtomicBool::new(false));
+    let pick = |id: Name, object: Object| {
+        let note = |has: &AtomicBool, is_met: bool| is_met.then(|| has.store(true, Relaxed));
+        note(&has_creator, args.creator.as_ref() == Some(&object.creator));
+        note(&has_script, args.script.is_some() && args.script == object.script);
+        note(&has_region, args.region.as_deref() == Some(region_of(&id)));
+        args.selects(&id, &object).then(|| (id.clone(), args.text_of(line_of_object(id, object))))
+    };
     saved.objects(pick, |(id, line)| {
         selected.iter_mut().for_each(|selected| _ = selected.insert(id.clone()));
         printer.print(line)
@@ -137,7 +144,17 @@ pub async fn run(args: Args, _: &Common) -> Result<()> {
         saved.stores(pick, |line| printer.print(Some(line)))?;
     }
     printer.flush();
-    saved.check_all_read()
+    saved.check_all_read()?;
+    for (filter, name, has) in [
+        ("creator", &args.creator, has_creator),
+        ("script", &args.script, has_script),
+        ("region", &args.region, has_region),
+    ] {
+        if let Some(name) = name.as_ref().filter(|_| !has.into_inner() && !is_output_lost()) {
+            bail!(Code::NotFound.because(format!("no object of the backup has the {filter} {name}")));
+        }
+    }
+    Ok(())
 }
 
 #[cfg(test)]

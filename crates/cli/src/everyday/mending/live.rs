@@ -2,9 +2,9 @@
 
 use crate::everyday::backup::unexpected;
 use lanternfall_client::{Call, Client};
-use lanternfall_model::archive::Ask;
+use lanternfall_model::archive::{Answer, Ask};
 use lanternfall_model::limits::{KEYS_PER_WRITE, LIST_PAGE};
-use lanternfall_model::mending::Mend;
+use lanternfall_model::mending::{CLOSED_FOR_MENDING, Guard, Guarded, Mend, Standing};
 use lanternfall_model::protocol::{ObjectView, Op, Reply};
 use lanternfall_model::stores::{Entry, Found, StoreQuery};
 use lanternfall_model::{Code, Error, Name, Packed, wire};
@@ -24,7 +24,18 @@ pub type Stores = BTreeMap<(Name, Name), Packed>;
 pub struct Live {
     pub view: ObjectView,
     pub stores: Stores,
-    pub state_version: u32,
+    pub standing: Standing,
+}
+
+impl Live {
+    pub fn is_closed(&self) -> bool {
+        CLOSED_FOR_MENDING.contains(&self.standing.state_version)
+    }
+
+    /// For a change that rests on what the object was when it was read.
+    pub fn guard(&self) -> Guard {
+        Guard { life: self.standing.life, state_version: Some(self.standing.state_version) }
+    }
 }
 
 /// An operator's client, with the command's deadline for each answer.
@@ -98,10 +109,26 @@ impl World<'_> {
         }
     }
 
-    /// The view comes first, so a write under its version fails if the rest is of a later one.
+    /// The commands name the life of each object that they change, which a node of 0.4.0 cannot read.
+    pub fn check_guards(self, command: &str) -> Result<(), Error> {
+        if lanternfall_world::lacks_guards(self.client.map().format) {
+            let advice = "run `lanternfall upgrade finish` first, or use the command of 0.4.0";
+            return Err(Code::Refused.because(format!("`{command}` needs the newest format; {advice}")));
+        }
+        Ok(())
+    }
+
+    pub async fn standing(self, id: &Name) -> Result<Option<Standing>, Error> {
+        match Answer::of(self.ask(id, Ask::Standing.into_op()).await?) {
+            Some(Answer::Standing(standing)) => Ok(standing),
+            _ => Err(unexpected()),
+        }
+    }
+
+    /// The standing and the view come first, so a write under their guard and version fails if the rest is of a later one.
     pub async fn read(self, id: &Name) -> Result<Option<Live>, Error> {
+        let Some(standing) = self.standing(id).await? else { return Ok(None) };
         let Some(view) = self.view(id).await? else { return Ok(None) };
-        let state_version = self.ask(id, Ask::StateVersion.into_op()).await?.count().ok_or_else(unexpected)? as u32;
         let mut stores = Stores::new();
         for (store, _) in self.entries(id, Op::Stores).await? {
             let (mut after, mut limit) = (Name::default(), LIST_PAGE);
@@ -121,12 +148,20 @@ impl World<'_> {
                 after = next;
             }
         }
-        Ok(Some(Live { view, stores, state_version }))
+        Ok(Some(Live { view, stores, standing }))
     }
 
     async fn entries(self, id: &Name, op: Op) -> Result<Vec<Entry>, Error> {
         let Reply::Stored { found, .. } = self.ask(id, op).await? else { return Err(unexpected()) };
         if let Found::Entries(entries) = *found { Ok(entries) } else { Err(unexpected()) }
+    }
+
+    /// Returns the object's new version.
+    pub async fn mend(self, id: &Name, guard: Guard, mend: Mend) -> Result<u64, Error> {
+        match self.ask(id, guard.around(Guarded::Mend(mend))).await? {
+            Reply::Version(version) => Ok(version),
+            _ => Err(unexpected()),
+        }
     }
 
     /// Makes the writes in order, and each only if nothing else has changed the object since `version`.

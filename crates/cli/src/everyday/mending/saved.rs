@@ -8,9 +8,9 @@ use anyhow::{Context, Result, ensure};
 use lanternfall_model::archive::Part;
 use lanternfall_model::backup::file::Line;
 use lanternfall_model::backup::records::{Kind, Records};
-use lanternfall_model::backup::{Object, StorePart};
+use lanternfall_model::backup::{Object, Plans, StorePart};
 use lanternfall_model::source::plain_name;
-use lanternfall_model::{Code, Name, check_id};
+use lanternfall_model::{Code, Name, Set, check_id};
 use std::fs::File;
 use std::path::Path;
 
@@ -43,12 +43,20 @@ impl Saved {
         pick: impl Fn(Name, Object) -> Option<T> + Sync,
         take: impl FnMut(T) -> bool,
     ) -> Result<()> {
+        self.objects_with_plans(|id, object, _| pick(id, object), take)
+    }
+
+    pub fn objects_with_plans<T: Send>(
+        &mut self,
+        pick: impl Fn(Name, Object, Plans) -> Option<T> + Sync,
+        take: impl FnMut(T) -> bool,
+    ) -> Result<()> {
         let pick = |line, picked: &mut Vec<T>| {
-            if let Line::Object { id, mut contents, .. } = line
+            if let Line::Object { id, mut contents, plans } = line
                 && check_id(&id).is_ok()
             {
                 contents.script = contents.script.map(|script| plain_name(&script).into());
-                picked.extend(pick(id, contents));
+                picked.extend(pick(id, contents, plans.unwrap_or_default()));
             }
         };
         self.pass(Kind::Object, pick, take)
@@ -68,6 +76,23 @@ impl Saved {
             }
         };
         self.pass(Kind::Store, pick, take)
+    }
+
+    /// Gives the object of each suspended handler of these objects, and whether that handler is an `_init` or an `_upgrade`.
+    pub fn handlers_of(&mut self, ids: &Set<Name>) -> Result<Vec<(Name, bool)>> {
+        let pick = |line, picked: &mut Vec<_>| {
+            if let Line::Handler { object, frame, .. } = line
+                && ids.contains(&object)
+            {
+                picked.push(lanternfall_world::is_frame_of_start(&object, &frame).map(|is_start| (object, is_start)));
+            }
+        };
+        let mut found = Vec::new();
+        self.pass(Kind::Handler, pick, |handler| {
+            found.push(handler);
+            true
+        })?;
+        Ok(found.into_iter().collect::<Result<_, _>>()?)
     }
 
     fn pass<T: Send>(

@@ -57,6 +57,8 @@ impl Owner {
                 None
             }
             Ask::StateVersion => return Ok(Reply::Count(self.books.state_version_of(id).into())),
+            Ask::Standing => Some(Answer::Standing(self.standing_of(id))),
+            Ask::Tenants { ref creator, ref after } => Some(Answer::Lives(self.tenants_of(id, creator, after))),
             Ask::Attend(attendance) => Some(Answer::Attendance {
                 parts: self.backups.parts.attend(attendance, cx.link.now)?,
                 is_restored: self.books.restored_ms > 0 && !self.books.is_restoring,

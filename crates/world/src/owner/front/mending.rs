@@ -5,7 +5,7 @@ use crate::ledger::{Delta, Effect, INIT_TIMER};
 use crate::owner::Owner;
 use crate::owner::running::keyed::StoreGrowth;
 use crate::request::Caller;
-use lanternfall_model::mending::Mend;
+use lanternfall_model::mending::{Guard, Mend};
 use lanternfall_model::protocol::{Outcome, Reply, Supply};
 use lanternfall_model::{Error, Items, Name, Packed};
 
@@ -42,6 +42,18 @@ impl Owner {
         }
         let version = self.books.objects.get(id).expect("the request found it").version;
         Ok(item.map_or(Reply::Version(version), |item| Reply::Result { result: Packed::text(&item), version }))
+    }
+
+    #[cold]
+    pub(super) fn check_guard(&self, id: &Name, guard: Guard) -> Result<(), Error> {
+        let now = self.standing_of(id).expect("the request found it");
+        let objection = match guard.state_version {
+            _ if now.life != guard.life => "has been deleted and made again",
+            Some(_) if now.is_starting => "has an _init or _upgrade that has not finished",
+            Some(version) if version != now.state_version => "has got another state_version",
+            _ => return Ok(()),
+        };
+        Err(Error::conflict_at(id, objection))
     }
 
     /// A handler that has begun knows the state in the shape that it had. An `_upgrade` that has yet to begin does not.

@@ -89,6 +89,7 @@ impl Owner {
             Op::Stay => Ok(Reply::Stay(self.books.stay_of(id).cloned().map(Box::new))),
             &Op::Feed { after, limit } => self.show_feed(id, after, limit),
             Op::Frame(_) | Op::NewestFrame => unreachable!("`begin` does these"),
+            Op::Guarded(_) => unreachable!("`begin` takes the guard off"),
             Op::Source => self.source(id),
             Op::Withdraw { avatar } => Ok(Reply::Count(self.withdraw_offer(id, avatar, cx).into())),
             Op::TakenKeys(_) => return self.close_passed_keys(job, cx),
