@@ -223,6 +223,20 @@ fn a_feeds_cursor_spares_other_files_and_is_tried_before_any_entry_is_given() {
     assert_eq!((output.status.code(), output.stdout.len()), (Some(1), 0));
 }
 
+/// Bug 11504.
+#[test]
+fn a_feeds_first_run_saves_where_it_began_before_it_posts() {
+    let cluster = Cluster::start(4);
+    sell(&cluster);
+    let service = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let line = format!("feed --cursor sales --post http://{}", service.local_addr().unwrap());
+    let mut feed = cluster.typed(&line).spawn().unwrap();
+    let _first_post = service.accept().unwrap();
+    feed.kill().and_then(|()| feed.wait()).unwrap();
+    assert_eq!(fs::read_to_string(cluster.dir().join("sales")).ok().as_deref(), Some("0\n"));
+    assert!(cluster.run("feed --cursor sales").contains("sale"));
+}
+
 #[test]
 fn a_drain_begins_though_its_key_has_come_from_a_backup() {
     let [old, new] = [5, 5].map(Cluster::start);

@@ -137,6 +137,13 @@ pub async fn run(args: Args, common: &Common) -> anyhow::Result<()> {
         if std::mem::take(&mut may_be_mistyped) && page.entries.is_empty() {
             super::creators::check_known(&client, &creator.into(), common).await?;
         }
+        // With no cursor, the next run would begin at whatever is the oldest by then, and miss what was dropped in between.
+        if let (Some(path), Some(first)) = (&args.cursor, page.entries.first()) {
+            let start = *after.get_or_insert(first.entry.number - 1);
+            if !path.exists() {
+                cursor::save(path, start)?;
+            }
+        }
         let landmark = page.entries.last().map(|last| Landmark::of(creator, after.unwrap_or(0), &last.entry));
         if let (Some(path), Some(landmark)) = (&args.cursor, &landmark) {
             landmark.save_beside(path)?;

@@ -1,6 +1,6 @@
 //! `revert` and `evict` change only the object that they have read, and `revert` changes it whole or not at all. Bugs 11500 to 11503.
 
-use crate::archive::{json_lines, with};
+use crate::archive::json_lines;
 use crate::backup::{command, succeed};
 use crate::cluster::{Cluster, lanternfall, signal, wait_for};
 use lanternfall_model::mending::CLOSED_FOR_MENDING;
@@ -83,7 +83,11 @@ impl Scene {
 
     /// Returns the exit code and the object's status.
     fn revert(&self, id: &str, options: &[&str]) -> (i32, String) {
-        let mut command = with(command("revert", &self.cluster, &self.backup), options);
+        let mut command = lanternfall();
+        command.arg("revert").arg(&self.backup).arg("--cluster").arg(self.cluster.path()).args(options);
+        if !options.contains(&"--timeout-ms") {
+            command.args(["--timeout-ms", "60000"]);
+        }
         let output = command.args([id, "--apply", "--json"]).output().unwrap();
         (output.status.code().unwrap(), json_lines(&output)[0]["status"].as_str().unwrap().into())
     }
@@ -166,9 +170,9 @@ fn no_handler_sees_a_part_of_a_large_store_set_back() {
     scene.back_up();
     scene.fill(ACCOUNTS, 1);
     let is_over = AtomicBool::new(false);
+    let visits = || std::iter::repeat_with(|| scene.rich()["result"].as_u64());
     let (outcome, seen) = std::thread::scope(|scope| {
-        let visits = std::iter::repeat_with(|| scene.rich()["result"].as_u64());
-        let visitor = scope.spawn(|| Vec::from_iter(visits.take_while(|_| !is_over.load(Relaxed)).flatten()));
+        let visitor = scope.spawn(|| Vec::from_iter(visits().take_while(|_| !is_over.load(Relaxed)).flatten()));
         let outcome = scene.revert(BANK, &[]);
         is_over.store(true, Relaxed);
         (outcome, visitor.join().unwrap())
@@ -208,7 +212,7 @@ fn an_eviction_that_stalls_spares_the_next_tenant() {
     let cluster = Cluster::start_with(&["--nodes", "4", "--machines", "4", "--rtt-ms", "20"]);
     let build = |creator| {
         let tile = |n| format!("{}\n", json!({ "id": format!("plot:tile{n}"), "creator": creator }));
-        cluster.ok(1, "POST", "/v1/objects?timeout_ms=60000", String::from_iter((0..TILES).map(tile)));
+        cluster.ok(1, "POST", "/v1/objects", String::from_iter((0..TILES).map(tile)));
     };
     cluster.ok(1, "PUT", "/v1/objects/vault", "{}");
     for _ in 0..3 {
