@@ -3,6 +3,7 @@
 use super::Stack;
 use super::frames::{RawFrame, RawPrototype};
 use super::layout::RawThread;
+use crate::bytecode::op::Instruction;
 use std::{ptr, slice};
 
 /// How many of a thread's innermost calls `sites` gives.
@@ -24,9 +25,9 @@ impl Site {
     }
 
     /// The function's code, and the position of one of the words of the instruction that is running.
-    pub fn code(&self) -> Option<(&[u32], usize)> {
+    pub fn code(&self) -> Option<(&[Instruction], usize)> {
         let prototype = unsafe { ptr::with_exposed_provenance::<RawPrototype>(self.prototype).as_ref() }?;
-        let code = unsafe { slice::from_raw_parts(prototype.code, prototype.code_words as usize) };
+        let code = unsafe { slice::from_raw_parts(prototype.code.cast(), prototype.code_words as usize) };
         Some((code, ((self.next_word - code.as_ptr().addr()) / size_of::<u32>()).checked_sub(1)?))
     }
 }

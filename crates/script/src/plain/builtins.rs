@@ -130,10 +130,16 @@ fn fallback_of<'a>(stack: Stack<'a>, metatable: Table<'a>) -> Val<'a> {
     metatable.field(stack.key(b"__index"))
 }
 
+/// Tables may fall back on each other in a ring.
+const FALLBACKS_MAX: usize = 4;
+
+/// The table, and those that `look_up` may fall back on.
+pub fn with_fallbacks<'a>(stack: Stack<'a>, table: Table<'a>) -> impl Iterator<Item = Table<'a>> {
+    std::iter::successors(Some(table), move |table| fallback_of(stack, table.metatable()?).table()).take(FALLBACKS_MAX)
+}
+
 /// The value of `table[key]` for a key that is text. None if finding it would call a function.
 pub fn look_up<'a>(stack: Stack<'a>, mut table: Table<'a>, key: Val<'a>) -> Option<Val<'a>> {
-    /// Tables may fall back on each other in a ring.
-    const FALLBACKS_MAX: usize = 4;
     for _ in 0..FALLBACKS_MAX {
         let value = table.field(key);
         let fallback = table.metatable().filter(|_| value.is_nil()).map(|it| fallback_of(stack, it));

@@ -15,7 +15,7 @@ mod leaves;
 mod walk;
 
 pub use advice::{Verdict, advice};
-pub use builtins::{Builtin, Builtins, look_up, store_methods};
+pub use builtins::{Builtin, Builtins, look_up, store_methods, with_fallbacks};
 pub use leaves::{Leaf, leaves};
 
 use crate::heap::Heap;

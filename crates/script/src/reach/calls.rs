@@ -49,7 +49,10 @@ impl<'a> Walk<'a> {
             return Err(Unshown::Code);
         }
         self.spend(helper.prototype.registers() / 4)?;
-        let arguments = arguments.iter().map(|held| self.settle(*held)).take(helper.prototype.parameters());
+        // The last of a call's results stands for all that follow it.
+        let more = arguments.last().filter(|last| arguments.len() >= RESULTS && **last == Held::Data);
+        let arguments = arguments.iter().chain(more.into_iter().cycle());
+        let arguments = arguments.map(|held| self.settle(*held)).take(helper.prototype.parameters());
         let (path, place) = (Path::entering(helper.prototype, arguments), self.place);
         self.depth += 1;
         let results = self.follow(&helper, 0, path);
@@ -255,7 +258,10 @@ impl<'a> Walk<'a> {
         // The terms are one leg, or a list of them.
         let (party, first_leg) = (self.index(terms, with)?, self.index(terms, Held::Number(1.0))?);
         let has_legs = match terms {
-            Held::Known(value) => value.table().is_some_and(|it| it.element_count() > 0) || party == Held::Nil,
+            Held::Known(value) => {
+                party == Held::Nil
+                    || value.table().is_some_and(|it| it.element_count() > 0 || self.may_have_added_element(it))
+            }
             _ => first_leg != Held::Nil,
         };
         self.use_others(party)?;

@@ -11,6 +11,8 @@ use std::cell::{Cell, OnceCell};
 
 /// The search for a script's functions looks at this many values. Any that it has not found are followed in each walk.
 const VALUES_MAX: usize = 2_000;
+/// Looking at a set here costs the walk no steps.
+const SIMPLE_SET_MAX: usize = 64;
 
 #[derive(Clone, Copy, PartialEq)]
 enum Verdict {
@@ -50,7 +52,7 @@ impl<'a> Walk<'a> {
     fn are_simple(&self, values: &[Held<'a>]) -> bool {
         values.iter().all(|held| match held {
             Held::Nil | Held::Bool(_) | Held::Number(_) | Held::Data => true,
-            Held::OneOf(set) => self.are_simple(&self.sets[*set]),
+            Held::OneOf(set) => self.sets[*set].len() <= SIMPLE_SET_MAX && self.are_simple(&self.sets[*set]),
             _ => held.text().is_some(),
         })
     }

@@ -2,15 +2,17 @@
 //!
 //! The `walk` starts from the values that are live where each branch waits, and takes every path from there, through later
 //! waits, loops, helpers and `world.all`. It is a whitelist. Whatever it cannot follow is `Unshown`, and the handler then
-//! holds its whole object, so a gap costs only waiting. The host checks each later turn against the reach.
+//! holds its whole object, so a gap costs only waiting. The host checks each later turn against the reach, so a mistake in
+//! the walk usually costs only waiting too.
 //!
 //! `values` says what the walk knows of a value, `tables` of what tables hold, and `calls` of the library.
-//! `helpers` spares it the script's functions that only compute.
+//! `links` follows tables that are in two parts at once. `helpers` spares it the script's functions that only compute.
 //! `advice` takes the same walk from a handler's first line, for `lanternfall check`.
 
 mod advice;
 mod calls;
 mod helpers;
+mod links;
 mod tables;
 mod values;
 mod walk;

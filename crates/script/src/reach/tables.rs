@@ -7,7 +7,7 @@ use super::values::{Held, Step};
 use super::walk::Walk;
 use super::{Unshown, Walked};
 use crate::luau::{Kind, Known, Table, Val};
-use crate::plain::{Access, Reach, look_up};
+use crate::plain::{Access, Reach, look_up, with_fallbacks};
 use crate::value::marks::Mark;
 use lanternfall_model::Set;
 
@@ -44,8 +44,8 @@ impl<'a> Walk<'a> {
     fn may_have_been_edited(&self, table: Table<'a>) -> bool {
         // Tables from fields are frozen until those are fetched again. Those from stores are not.
         let is_kept = || match table.is_frozen() {
-            true => self.run.state.kept_tables().next().is_some() && self.is_data(table) && !self.has_code(table),
-            false => self.has_stored_tables() || self.escaped.contains(&table.value().identity()),
+            true => self.has_kept_tables && self.is_data(table) && !self.has_code(table),
+            false => self.has_stored_tables || self.escaped.contains(&table.value().identity()),
         };
         self.has_edited_blindly && is_kept()
     }
@@ -55,8 +55,17 @@ impl<'a> Walk<'a> {
         (0..table.node_count().min(64)).filter_map(|at| table.node(at)).any(|(_, value)| value.kind() == Kind::Function)
     }
 
-    fn has_stored_tables(&self) -> bool {
-        self.run.stores.as_ref().is_some_and(|stores| stores.keys_with_tables().next().is_some())
+    /// Whether a table that the code ahead makes may hold any other.
+    pub fn may_hold_tables(&mut self, table: usize) -> bool {
+        let is_scalar =
+            |held: Held| matches!(held, Held::Nil | Held::Bool(_) | Held::Number(_)) || held.text().is_some();
+        !self.can_afford(self.tables[table].all.len() / 16) || !self.tables[table].all.iter().all(|it| is_scalar(it.1))
+    }
+
+    /// Whether the code ahead may have put an element in a table that exists already.
+    pub fn may_have_added_element(&self, table: Table<'a>) -> bool {
+        let edits = self.edited.get(&table.value().identity()).map(|edits| &self.tables[*edits].all);
+        self.may_have_been_edited(table) || edits.is_some_and(|all| all.iter().any(|(key, _)| key.text().is_none()))
     }
 
     /// A list that exists already, and that the code ahead has not changed so far.
@@ -186,9 +195,11 @@ impl<'a> Walk<'a> {
                         found.push(Held::Nil);
                     }
                 }
-                found.extend(self.may_have_been_edited(table).then_some(Held::Data));
-                if let Some(edits) = self.edited.get(&value.identity()) {
-                    self.find_added(*edits, key, found);
+                for table in with_fallbacks(self.stack, table) {
+                    found.extend(self.may_have_been_edited(table).then_some(Held::Data));
+                    if let Some(edits) = self.edited.get(&table.value().identity()) {
+                        self.find_added(*edits, key, found);
+                    }
                 }
             }
             Held::Made(table) => {
@@ -239,6 +250,7 @@ impl<'a> Walk<'a> {
         for table in self.members(of) {
             let added = match table {
                 Held::Known(value) if let Some(table) = value.table() => {
+                    self.spend(table.node_count() / 16)?;
                     keys.extend((table.element_count() > 0 || self.may_have_been_edited(table)).then_some(Held::Data));
                     keys.extend(table.fields().map(|(key, _)| Held::of(key)));
                     self.edited.get(&value.identity()).copied()
@@ -253,6 +265,7 @@ impl<'a> Walk<'a> {
                     None
                 }
             };
+            self.spend(added.map_or(0, |table| self.tables[table].all.len() / 16))?;
             if let Some(Entries { all, has_escaped }) = added.map(|table| &self.tables[table]) {
                 keys.extend(all.iter().map(|(key, _)| *key));
                 keys.extend((*has_escaped && self.has_edited_blindly).then_some(Held::Data));
@@ -272,7 +285,10 @@ impl<'a> Walk<'a> {
                 }
                 Held::Made(table) => self.add_entry(table, key, value)?,
                 Held::Stored(route) | Held::Fetched(route) | Held::Sum(route) => {
-                    self.note(self.routes[route].part.clone(), Access::Changes);
+                    let (part, depth) = (self.routes[route].part.clone(), self.routes[route].depth());
+                    self.links.note_edit(&part, depth);
+                    self.note_link(&part, depth + 1, value);
+                    self.note(part, Access::Changes);
                     self.edit_blindly(value)?;
                 }
                 Held::Data | Held::Given => {
@@ -294,7 +310,10 @@ impl<'a> Walk<'a> {
             self.note(Reach::Field(field.clone()), Access::Counts);
             return Ok(());
         }
-        fields.into_iter().for_each(|field| self.note(Reach::Field(field), Access::Changes));
+        for field in fields.into_iter().map(Reach::Field) {
+            self.note_link(&field, 0, value);
+            self.note(field, Access::Changes);
+        }
         self.pass(value, Passed::ForGood)
     }
 
@@ -307,7 +326,7 @@ impl<'a> Walk<'a> {
     }
 
     fn edit_existing(&mut self, table: Table<'a>, key: Held<'a>, value: Held<'a>) -> Walked<()> {
-        if table.is_frozen() || self.has_stored_tables() {
+        if table.is_frozen() || self.has_stored_tables {
             self.may_edit_any_part = true;
             self.edit_blindly(Held::Nil)?;
         }

@@ -38,7 +38,7 @@ pub enum Held<'a> {
     Store(Val<'a>),
     /// A field's or a key's value, or something inside it, by its place in `Walk::routes`.
     Stored(usize),
-    /// A whole field's value that was fetched since the last wait.
+    /// A whole field's value that was fetched for a count, since the last wait.
     Fetched(usize),
     /// The same, with something added or taken away.
     Sum(usize),
@@ -53,6 +53,13 @@ pub struct Route<'a> {
     steps: SmallVec<[Step<'a>; 2]>,
     /// Only in advice: the first turn has fetched it, so a run would have the value itself.
     is_live: bool,
+}
+
+impl Route<'_> {
+    /// The longest routes stand for all that are longer.
+    pub fn depth(&self) -> usize {
+        self.steps.len()
+    }
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -104,8 +111,7 @@ impl<'a> Held<'a> {
 impl<'a> Walk<'a> {
     pub fn members(&mut self, held: Held<'a>) -> Members<'a> {
         let Held::OneOf(set) = held else { return smallvec![held] };
-        self.steps += self.sets[set].len();
-        Members::from_slice(&self.sets[set])
+        if self.can_afford(self.sets[set].len()) { Members::from_slice(&self.sets[set]) } else { smallvec![Held::Data] }
     }
 
     /// A value that is either of two. It is the first if that covers the second, so that loops come to rest.
@@ -116,7 +122,9 @@ impl<'a> Walk<'a> {
         let mut members = self.members(one);
         let before = members.len();
         for mut member in self.members(other) {
-            self.steps += members.len() / 16;
+            if !self.can_afford(members.len() / 16) {
+                return Held::Data;
+            }
             // A counter would otherwise add one number in each round.
             if matches!(member, Held::Number(_))
                 && !members.contains(&member)
@@ -172,6 +180,16 @@ impl<'a> Walk<'a> {
         if !self.routes[route].is_live || self.is_rehearsing() {
             self.note(self.routes[route].part.clone(), Access::Reads);
         }
+    }
+
+    /// A fetch that begins no count reads its field, even if nothing uses the value. The running turn sees it so too.
+    pub fn read_fetched(&mut self, held: Held<'a>) -> Held<'a> {
+        for member in self.members(held) {
+            if let (Held::Fetched(route), false) = (member, self.is_rehearsing()) {
+                self.read_route(route);
+            }
+        }
+        self.settle(held)
     }
 
     /// The keys or fields that a value may name. None if any of them is not known.

@@ -5,9 +5,11 @@
 //! loop goes round until a round adds nothing.
 
 use super::advice::Trail;
+use super::links::Links;
 use super::tables::{Entries, Passed};
 use super::values::{Held, NAME_BYTES_MAX, Route};
 use super::{Helpers, OBJECTS_MAX, Reachable, Unshown, Walked};
+use crate::bytecode::flow::{end_of_count, fields_set_at_once};
 use crate::bytecode::op::{self, Instruction};
 use crate::heap::Heap;
 use crate::luau::{Closure, Kind, OpenCall, Prototype, Stack, Table, Val};
@@ -123,6 +125,10 @@ pub struct Walk<'a> {
     pub has_edited_blindly: bool,
     /// Such a table may belong to any field or key that it reads.
     pub may_edit_any_part: bool,
+    pub links: Links,
+    /// Whether the handler has tables from stores, and from fields of earlier turns.
+    pub has_stored_tables: bool,
+    pub has_kept_tables: bool,
     /// It rises whenever a table or a closure may hold more than before.
     pub version: usize,
     /// A hash of the calls and the rounds that have led to the present function.
@@ -165,6 +171,9 @@ impl<'a> Walk<'a> {
             copied: Set::default(),
             has_edited_blindly: false,
             may_edit_any_part: false,
+            links: Links::default(),
+            has_stored_tables: run.stores.as_ref().is_some_and(|stores| stores.keys_with_tables().next().is_some()),
+            has_kept_tables: run.state.kept_tables().next().is_some(),
             version: 0,
             context: 0,
             depth: 0,
@@ -183,6 +192,11 @@ impl<'a> Walk<'a> {
     pub fn spend(&mut self, steps: usize) -> Walked<()> {
         self.steps += steps;
         if self.steps <= STEPS_MAX { Ok(()) } else { Err(Unshown::TooLarge) }
+    }
+
+    /// For work that cannot fail. It is left undone unless this says yes, and the walk then fails at its next `spend`.
+    pub fn can_afford(&mut self, steps: usize) -> bool {
+        self.spend(steps).is_ok()
     }
 
     /// Whether the code so far has only looked at values, and edited tables of its own making.
@@ -218,6 +232,13 @@ impl<'a> Walk<'a> {
         }
         let threads = self.run.open_threads(self.heap).ok_or(Unshown::Code)?;
         let (first, branches) = threads.split_first().ok_or(Unshown::Code)?;
+        for list in self.run.lists_of_results() {
+            let results = self.stack.kept(list).table().ok_or(Unshown::Code)?;
+            self.spend(results.places() / 4)?;
+            // The walk takes results for data. It follows no call of data, so functions need no check.
+            let tables = results.elements().filter(|result| result.kind() == Kind::Table);
+            tables.map(Held::Known).try_for_each(|table| self.pass(table, Passed::ForGood))?;
+        }
         self.side_by_side(|walk| {
             branches.iter().enumerate().rev().try_for_each(|(number, thread)| walk.open_calls(*thread, number + 1))
         })?;
@@ -265,10 +286,15 @@ impl<'a> Walk<'a> {
     }
 
     pub fn found(&mut self) -> Walked<Reachable> {
-        if self.may_edit_any_part {
+        self.spend(0)?;
+        let may_edit_any_part = self.may_edit_any_part || self.links.may_edit_other_part();
+        if may_edit_any_part {
             let is_table = |part: &Reach| matches!(part, Reach::Field(_) | Reach::Key(..) | Reach::Store(_));
             let read = self.uses.iter_mut().filter(|(part, access)| is_table(part) && **access != Some(Access::Counts));
             read.for_each(|(_, access)| *access = Some(Access::Changes));
+        }
+        // An earlier turn may have put a row inside a field.
+        if may_edit_any_part || (self.has_kept_tables && self.links.has_edited_field()) {
             for (store, key) in self.run.stores.iter().flat_map(|stores| stores.keys_with_tables()) {
                 self.note(Reach::Key(store.clone(), key.clone()), Access::Changes);
             }
@@ -360,6 +386,7 @@ impl<'a> Walk<'a> {
                 paths.push((target, path));
             }
         }
+        self.spend(0)?;
         Ok(returned.map(|(results, trail)| {
             self.trail = trail;
             results
@@ -422,9 +449,11 @@ impl<'a> Walk<'a> {
             op::NEWTABLE => self.new_table(self.site(function, position, path)),
             op::DUPTABLE => {
                 let table = self.new_table(self.site(function, position, path));
-                // A template holds 0 in each field that later instructions set.
+                // A template holds 0 in each field that later instructions set, and in each that the script gives a 0.
                 let template = constant(instruction.d() as u32)?.table().ok_or(Unshown::Code)?;
-                for (key, value) in template.fields().filter(|(_, value)| value.number() != Some(0.0)) {
+                let set = fields_set_at_once(code, position);
+                let is_set = |key: Val<'a>| set.iter().any(|number| prototype.constant(*number) == Some(key));
+                for (key, value) in template.fields().filter(|(key, it)| it.number() != Some(0.0) || !is_set(*key)) {
                     self.assign(table, Held::of(key), Held::of(value))?;
                 }
                 table
@@ -436,8 +465,15 @@ impl<'a> Walk<'a> {
             op::GETIMPORT => {
                 Held::of(op::import_path(operand).try_fold(function.globals.value(), global).ok_or(Unshown::Code)?)
             }
-            op::GETTABLEKS => self.index(at[b], Held::of(constant(operand)?))?,
-            op::GETTABLE => self.index(at[b], at[c])?,
+            op::GETTABLEKS | op::GETTABLE => {
+                let key = if instruction.op() == op::GETTABLE { at[c] } else { Held::of(constant(operand)?) };
+                let value = self.index(at[b], key)?;
+                if matches!(value, Held::Fetched(_)) && end_of_count(code, position).is_some() {
+                    value
+                } else {
+                    self.read_fetched(value)
+                }
+            }
             op::GETTABLEN => self.index(at[b], Held::Number(c as f64 + 1.0))?,
             op::SETTABLEKS => return next(self.assign(at[b], Held::of(constant(operand)?), at[a])),
             op::SETTABLE => return next(self.assign(at[b], at[c], at[a])),
@@ -507,7 +543,7 @@ impl<'a> Walk<'a> {
         let at = usize::from(call.a());
         self.context = self.site(function, position, path);
         let Some(results) = self.call(path.registers[at], path.list(at + 1, call.b().into())?)? else {
-            return Ok(Onward::Nowhere);
+            return self.share(path, at).map(|()| Onward::Nowhere);
         };
         // Others may count a field during a wait, so a value from before it is no start of a count.
         if self.waits != waits {

@@ -2,7 +2,10 @@
 
 use crate::rig::*;
 use fastrand::Rng;
-use lanternfall_script::{Access, Call, Handler, Leaf, Looks, Reach, Reachable, TurnEnd, callees, compile, notes};
+use lanternfall_model::Name;
+use lanternfall_script::{
+    Access, Call, Handler, Leaf, Looks, Reach, Reachable, TurnEnd, Unshown, callees, compile, notes,
+};
 use serde_json::{Value as Json, json};
 
 const TOP: &str = "
@@ -165,6 +168,55 @@ fn a_field_is_counted_only_if_nothing_sees_its_sum_and_no_wait_parts_it() {
     ]);
 }
 
+#[test]
+fn a_turn_tells_which_fields_it_has_only_counted() {
+    let cases = [
+        ("self.state.n += 1; self.state[event.args.field] -= #r", vec!["m", "n"]),
+        ("for _ in BANKS do bump(self, self.state.m) end", vec!["n"]),
+        ("self.state.n += 1; return self.state.n", vec![]),
+        ("local n = self.state.n + 1; self.state.n = n; return n", vec![]),
+        ("self.state.n += self.state.n", vec![]),
+        ("self.state.n = 0; self.state.n += 1", vec![]),
+        ("self.state.n += 1; self.state.n = 0", vec![]),
+        ("self.state.n = self.state.m + 1", vec![]),
+    ];
+    for (body, counted) in cases {
+        let mut rig = rig(&format!("local r = CALL\n{body}"));
+        let handler = rig.start().waits();
+        (rig.host.wants_looks, rig.host.had_effect, rig.host.has_let_go) = (true, true, true);
+        let (ticket, call) = rig.host.waiting.remove(0);
+        let looks = rig.engine.resume(handler, ticket, answer(&call), &mut rig.host).looks.unwrap();
+        assert_eq!(looks.counted, counted, "{body}");
+    }
+}
+
+#[test]
+fn a_zero_in_a_table_is_an_entry_unless_its_constructor_replaces_it() {
+    assert_reach(&[
+        ("for field in { n = 0, m = 0 } do self.state[field] = 0 end", "changes m, changes n"),
+        ("local it = { n = 0, to = if r then 'r:x' else 'r:y' }; pay(it.to)", "r:x, r:y"),
+        ("local it = { n = 0 }; if r then it.n = 1 end; for field in it do self.state[field] = 0 end", "changes n"),
+    ]);
+}
+
+/// The cost is counted as the work is done, so a walk that went on past its bound shows that in its cost.
+#[test]
+fn a_walk_stops_at_its_bound_however_large_its_sets_grow() {
+    let lists =
+        "local red, blue = {}, {}; for at = 1, 9000 do red[at], blue[at] = `r{at}`, `b{at}` end; local r = CALL";
+    let bodies = [
+        "pay(if r then red[math.random(9)] else blue[math.random(9)])",
+        "local all, one = {}, red[math.random(9)]; for at = 1, 200 do all[at] = one; all[-at] = 1 end; pay(all[math.random(9)])",
+    ];
+    for body in bodies {
+        let mut rig = rig(&format!("{lists}\n{body}"));
+        let handler = rig.start().waits();
+        let (reach, cost) = rig.engine.reachable(&handler, &rig.host.state);
+        assert_eq!(reach, Err(Unshown::TooLarge), "{body}");
+        assert!(cost < 3_000_000, "{body} costs {cost}");
+    }
+}
+
 /// Expands `S` to a statement, `V` to a value and `L` to a local.
 fn expand(rng: &mut Rng, template: &str, depth: usize) -> String {
     const VALUES: &str = "L|L|L|1|'r:c'|event.avatar|event.args|event.args.ids|BANKS|self.state.n|self.state.bank|\
@@ -198,9 +250,12 @@ fn expand(rng: &mut Rng, template: &str, depth: usize) -> String {
 /// All that a turn has used, as the host sees it.
 fn used(looks: Looks, patch: &Json, calls: &[Call]) -> Vec<(Reach, Access)> {
     assert!(!looks.at_whole_state && !looks.at_version);
-    let mut used = Vec::from_iter(looks.fields.into_iter().map(|field| (Reach::Field(field), Access::Reads)));
-    let patched = patch.as_object().into_iter().flat_map(|patch| patch.keys());
-    used.extend(patched.map(|field| (Reach::Field(field.as_str().into()), Access::Counts)));
+    let access = |field: &Name| match (looks.counted.contains(field), patch.get(field.as_str())) {
+        (true, _) => Access::Counts,
+        (false, Some(_)) => Access::Changes,
+        (false, None) => Access::Reads,
+    };
+    let mut used = Vec::from_iter(looks.fields.iter().map(|field| (Reach::Field(field.clone()), access(field))));
     for (store, key) in looks.stores {
         used.push((key.map_or(Reach::Store(store.clone()), |key| Reach::Key(store, key)), Access::Reads));
     }
@@ -217,7 +272,11 @@ fn used(looks: Looks, patch: &Json, calls: &[Call]) -> Vec<(Reach, Access)> {
 }
 
 fn covers(reach: &Reachable, (part, access): &(Reach, Access)) -> bool {
-    reach.uses.iter().filter(|(_, most)| most >= access).any(|(reached, _)| match (reached, part) {
+    // A count that fails or is never stored only reads.
+    let allows = |most: &Access| {
+        most == access || *most == Access::Changes || (*most, *access) == (Access::Reads, Access::Counts)
+    };
+    reach.uses.iter().filter(|(_, most)| allows(most)).any(|(reached, _)| match (reached, part) {
         (Reach::Store(all), Reach::Key(store, _)) => all == store,
         (Reach::Others, Reach::Other(_)) => true,
         _ => reached == part,

@@ -140,6 +140,10 @@ impl Host for Mock {
         self.has_let_go
     }
 
+    fn checks_counts(&self) -> bool {
+        self.has_let_go
+    }
+
     fn wants_looks(&self) -> bool {
         self.wants_looks
     }
