@@ -133,7 +133,7 @@ One page for each design decision: the problem, the options with their numbers, 
 
 - [The simulator](simulator.md), [its blind spots](simulator-blind-spots.md), and [its check of handlers](serial-check.md), [as rewritten for the gate](judging-the-gate.md)
 - [How often seeds take the fast paths](fast-paths-in-seeds.md), and the bazaar that raises the rare ones
-- [A model of the handlers' rule](model-of-the-rule.md), and [the rule of reaches](reaches.md), and [how it was built](building-reaches.md)
+- [A model of the handlers' rule](model-of-the-rule.md), and [the rule of reaches](reaches.md), and [how it was built](building-reaches.md), and [what a wrong walk costs](records-of-uses.md)
 - [Judging other objects' state](guilds.md)
 - [An owner's invariants](invariants.md), checked after each simulated step, and the mistakes that were planted for them
 - [A model of the handlers' rule](model-of-the-rule.md)

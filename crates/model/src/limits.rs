@@ -160,6 +160,8 @@ pub struct Capacities {
     /// Checking a trade reads all of its object's holds, so more than this from one shard wait their turn. There may be
     /// twice as many in all. Gifts wait from three quarters as many, so that they cannot keep purchases out.
     pub holds_per_object: usize,
+    /// How many parts and callees of a reach are kept. Only tests lower it, to see what becomes of a handler whose walk was wrong.
+    pub reach_parts: usize,
     /// Suspended handlers of one creator in one shard that wait for the same. There may be twice as many in all.
     pub suspended_handlers: usize,
     /// Requests in a shard that wait for undecided trades with one other, and half of those with all.
@@ -244,6 +246,7 @@ impl Default for Capacities {
             letter_window: 4_096,
             undelivered_bytes: 32 << 20,
             holds_per_object: 8_192,
+            reach_parts: usize::MAX,
             suspended_handlers: 100_000,
             settling_requests: 100_000,
             line_patience: 25 * crate::MS,

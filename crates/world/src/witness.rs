@@ -63,6 +63,8 @@ pub struct Witnessed {
     pub moves: Vec<WitnessedMove>,
     pub ends: Vec<WitnessedEnd>,
     pub paths: FastPaths,
+    /// The handlers that have gone beyond their reaches, with their objects.
+    pub misses: Vec<(Name, Name)>,
     pub views: WitnessedViews,
 }
 
@@ -115,6 +117,12 @@ impl Witness {
     pub fn note_end(&mut self, event: &Invocation, unix_ms: u64) {
         let Some(Witnessed { ends, .. }) = &mut self.0 else { return };
         ends.push(WitnessedEnd { object: event.object.clone(), args: event.args.clone(), unix_ms });
+    }
+
+    pub fn note_miss(&mut self, event: &Invocation) {
+        if let Some(witnessed) = &mut self.0 {
+            witnessed.misses.push((event.name.clone(), event.object.clone()));
+        }
     }
 
     #[inline]

@@ -1,6 +1,5 @@
 -- A later handler's turn pauses at its trade, and an earlier handler goes on meanwhile.
 
-local known_bug = require("./known_bug")
 
 local SHOP = [[
 local shop = {}
@@ -85,6 +84,6 @@ test("terms that follow the time do not keep it waiting on a busy object", funct
     trade_on_a_busy_shop("give_by_time")
 end)
 
-test("nor do terms that follow a field which keeps changing", known_bug(10701, "the trade still waits", function()
+test("nor do terms that follow a field which keeps changing", function()
     trade_on_a_busy_shop("give_by_price")
-end))
+end)

@@ -284,14 +284,15 @@ test("a reader that has guessed wrongly at a leaf starts again, and calls once",
     expect(sim.get("far:log").state.n, 3)
 end)
 
-test("a callee that a deploy has made call back is refused, and never runs inside a caller that has let go", function()
+test("a callee that a deploy has made call back never runs inside a caller that has let go", function()
     open([[function shop.pay(self) self.state.n += 1; world.call("far:clerk", "note") end
         function shop.enter(self) self.state.other += 1 end]])
     sim.send("near:shop", "pay")
     sim.deploy("clerk", 'return { note = function(_, event) world.call(event.from, "enter") end }')
     sim.advance(300)
-    expect_error("conflict", sim.send, "near:shop", "pay")
+    sim.send("near:shop", "pay")
     expect(sim.get("near:shop").state.other, 0)
+    sim.advance(1000)
     sim.send("near:shop", "pay")
     expect(sim.get("near:shop").state.other, 1)
 end)

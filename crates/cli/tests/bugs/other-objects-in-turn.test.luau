@@ -226,10 +226,8 @@ test("a leaf that a deploy makes get and set loses no update in silence", functi
     end
     return ledger]]
     sim.deploy("ledger", (string.gsub(LEDGER, "return ledger", deeper)))
-    for _, event in pending do
-        local ok, problem = pcall(sim.wait, event)
-        expect(ok or problem.code == "conflict", true)
-    end
+    answers(pending)
+    sim.advance(1000)
     answers(start_all())
     local raises = 0
     for rival = 1, RIVALS do

@@ -304,7 +304,7 @@ test("a reader passes a holder whose callee is brief, unless the holder has used
     sim.wait(go)
 end)
 
-test("a callee that a deploy has made deep is refused, and has done nothing", function()
+test("open callers finish on the code that they asked about, though a deploy has made their callee deep", function()
     open([[function m.go(_, event) pay("slow:cell"); return world.call(event.args[1], "visit") end]])
     local pending = {}
     for i = 1, 3 do
@@ -316,14 +316,13 @@ test("a callee that a deploy has made deep is refused, and has done nothing", fu
     end
     sim.advance(150)
     sim.deploy("cell", (string.gsub(CELL, "visit%(self%)", "%0 world.write(self.state.db, { add = { n = 1 } });")))
-    local done = 0
     for i = 4, 6 do
-        local ok, problem = pcall(sim.wait, pending[i])
-        assert(ok or problem.code == "conflict", tostring(problem))
-        expect(n_of(cell(i)), if ok then 1 else 0)
-        done += if ok then 1 else 0
+        expect(sim.wait(pending[i]), 1)
     end
-    assert(done < 3, "no call had been marked")
+    expect(n_of("db:cell"), 0)
+    sim.advance(1000)
+    expect(sim.wait(start("go", { cell(7) })), 1)
+    expect(n_of("db:cell"), 1)
 end)
 
 test("a branch that never runs does not wait for its failed callee", function()

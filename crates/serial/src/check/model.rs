@@ -79,6 +79,8 @@ pub struct State {
     pub is_gone: bool,
     pub seen: Gauges,
     pub timers: [Option<Site>; TIMERS.len()],
+    /// The timers that are set, in the order in which they fall due. All have the same delay.
+    pub due: Vec<usize>,
     pub replies: BTreeSet<Site>,
     pub sends: usize,
 }
@@ -260,12 +262,15 @@ impl State {
                 self.seen[gauge] = value;
             }
             Use::Made(gauge, value) => self.seen[gauge] = self.seen[gauge].max(value),
-            Use::SetTimer(which, site) => self.timers[which] = site,
-            Use::Fires(which, site @ (run, event)) => {
-                // Two rivals' timers fall due in the order of their turns, which the order of their stretches does not show.
-                let is_first_due = self.timers.iter().flatten().all(|other| other.0 != run || other.1 >= event);
-                found(self.timers[which] == Some(site) && is_first_due, &self.timers)?;
+            Use::SetTimer(which, site) => {
+                self.timers[which] = site;
+                self.due.retain(|other| *other != which);
+                self.due.extend(site.map(|_| which));
+            }
+            Use::Fires(which, site) => {
+                found(self.timers[which] == Some(site) && self.due[0] == which, &(self.timers, &self.due))?;
                 self.timers[which] = None;
+                self.due.remove(0);
             }
             Use::AwaitsReply(site) => _ = self.replies.insert(site),
             Use::CancelsReplies => self.replies.clear(),

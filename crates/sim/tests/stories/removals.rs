@@ -86,6 +86,28 @@ fn a_delete_a_minute_after_a_refused_one_stops_a_handler_that_runs_away() {
 }
 
 #[test]
+fn a_delete_that_stops_a_runaway_waits_for_the_handlers_beside_it() {
+    let source = "local function pay(id, gold) world.write(id, { add = { gold = gold } }) end
+        return { run = function(_, event) while true do pay(event.args, 1) end end,
+            move = function(_, event) for _ = 1, 8 do pay(event.args, -1) end pay(event.args, 8) end }";
+    let mut cluster = world_of(Setup::new(5, 1));
+    cluster.deploy("clerk", source).unwrap();
+    let ids @ [clerk, pit, purse] = &[cluster.id_on(1, "clerk"), cluster.id_on(2, "pit"), cluster.id_on(3, "purse")];
+    ids.iter().for_each(|id| _ = cluster.create(id, Some("clerk"), json!({ "gold": 0 }), &[]).unwrap());
+    cluster.network.slow(&[1], &[2, 3], 40 * MS);
+    cluster.begin(clerk, event("run", json!(pit)));
+    cluster.run_for(SECOND);
+    let delete = cluster.submit(0, Call::new(&**clerk, Op::Delete).timeout_ms(2_000));
+    assert_eq!(cluster.wait(delete).unwrap_err().code, Code::Conflict);
+    cluster.run_for(61 * SECOND);
+    let bystander = cluster.begin(clerk, event("move", json!(purse)));
+    cluster.run_for(200 * MS);
+    cluster.call(clerk, Op::Delete).unwrap();
+    cluster.wait(bystander).unwrap();
+    assert_eq!(cluster.field(purse, "gold"), 0);
+}
+
+#[test]
 fn handlers_that_keep_coming_neither_keep_a_delete_out_nor_are_cut_by_it() {
     let mut cluster = world_of(Setup::new(5, 1));
     cluster.deploy("cheque", SOURCE).unwrap();

@@ -53,6 +53,9 @@ pub enum Part<'a> {
 }
 
 impl Part<'_> {
+    /// Setting any timer changes this, since timers of all names fall due in one order. No timer has an empty name.
+    pub const DUE_TIMES: Part<'static> = Part::Timer(b"");
+
     /// A part's number leaves two bits for a mode. The next six are its kind, and a key has its store's hash at the top.
     #[inline]
     fn number(self) -> u64 {
@@ -152,6 +155,10 @@ impl Use {
         std::iter::successors(Some(self), |inner| inner.container()).any(|around| around.is_of(part))
     }
 
+    fn is_field(self) -> bool {
+        self.container().is_some_and(|container| container.is_of(Part::State))
+    }
+
     /// The uses that clash with it.
     pub fn rivals(self) -> impl Iterator<Item = Use> {
         self.mode().rivals().iter().map(move |mode| self.with(*mode))
@@ -228,37 +235,41 @@ impl Footprint {
         small.iter().flat_map(Use::rivals).any(|rival| large.has(rival))
     }
 
-    /// Whether a handler that has kept this and its `counts` may do all of `used`. A count allows any use of its own part.
+    /// Whether a sharer that has kept this and its `counts` may do all of `used`. A count allows any use of its own part, since
+    /// a sharer counts and looks in one turn.
     pub fn allows(&self, counts: &Footprint, used: &Footprint) -> bool {
-        let has = |kept: Use| self.has(kept) || counts.has(kept);
-        let allows = |used: Use| {
-            let is_in = |part| used.container().is_some_and(|container| container.is_of(part));
+        let is_counted = |used: Use| {
             let may_count =
-                is_in(Part::State) || [Part::Sends, Part::Emits, Part::Spawns].iter().any(|it| used.is_of(*it));
-            let mut around = std::iter::successors(Some(used), |inner| inner.container());
-            // Only a send changes a target, and its other part stands for both.
-            let is_target = is_in(Part::Targets) || used.is_of(Part::Targets);
-            (may_count && has(used.with(Mode::ChangesSome)))
-                || is_target
-                || around.any(|part| has(part.with(Mode::Changes)) || has(part.with(used.mode())))
+                used.is_field() || [Part::Sends, Part::Emits, Part::Spawns].iter().any(|it| used.is_of(*it));
+            may_count && [self, counts].iter().any(|kept| kept.has(used.with(Mode::ChangesSome)))
         };
-        used.iter().filter(|used| matches!(used.mode(), Mode::Reads | Mode::Changes)).all(allows)
+        used.beyond(self).all(is_counted)
+    }
+
+    /// Its reads and changes that `kept` does not foresee.
+    pub fn beyond(&self, kept: &Footprint) -> impl Iterator<Item = Use> {
+        let is_foreseen = |used: Use| {
+            let mut around = std::iter::successors(Some(used), |inner| inner.container());
+            around.any(|part| kept.has(part.with(Mode::Changes)) || kept.has(part.with(used.mode())))
+        };
+        // Each of these comes with the use of another object or of a timer, which is checked. Stored claims may lack them.
+        let is_implied = |used: Use| used.lies_in(Part::Targets) || used.is_of(Part::DUE_TIMES);
+        let whole = self.iter().filter(|used| matches!(used.mode(), Mode::Reads | Mode::Changes));
+        whole.filter(move |used| !is_foreseen(*used) && !is_implied(*used))
     }
 
     /// The same uses, with those of the fields that `kept` only counts as counts.
     pub fn with_counts_of(&self, kept: &Footprint) -> Footprint {
         let mut counted = Footprint::of(Part::Object, Mode::ReadsSome);
         for used in self.iter().filter(|used| matches!(used.mode(), Mode::Reads | Mode::Changes)) {
-            let is_field = used.container().is_some_and(|container| container.is_of(Part::State));
             let count = used.with(Mode::ChangesSome);
-            counted.add_use(if is_field && kept.has(count) { count } else { used });
+            counted.add_use(if used.is_field() && kept.has(count) { count } else { used });
         }
         counted
     }
 
     /// Whether all of a later reach lies within this one.
     pub fn covers(&self, later: &Footprint) -> bool {
-        let is_field = |used: &Use| used.container().is_some_and(|container| container.is_of(Part::State));
         let covers = |used: Use| {
             let mut around = std::iter::successors(Some(used), |inner| inner.container());
             self.has(used)
@@ -267,18 +278,12 @@ impl Footprint {
                         || (used.mode() == Mode::Reads && self.has(part.with(Mode::Reads)))
                 })
         };
-        later.iter().filter(|used| is_field(used) || matches!(used.mode(), Mode::Reads | Mode::Changes)).all(covers)
+        later.iter().filter(|used| used.is_field() || matches!(used.mode(), Mode::Reads | Mode::Changes)).all(covers)
     }
 
     /// Whether it has, or reads, any part of this kind.
     pub fn touches(&self, kind: Part) -> bool {
         Use::of(kind, Mode::Changes).rivals().any(|used| self.has(used))
-    }
-
-    /// Whether a turn has used so many names that they are not listed. No single use is of all stores, or of all others.
-    pub fn is_widened(&self) -> bool {
-        let is_whole = |kind: Part| [Mode::Reads, Mode::Changes].into_iter().any(|it| self.has(Use::of(kind, it)));
-        [Part::Stores, Part::Timers, Part::Watches, Part::Targets, Part::Others].into_iter().any(is_whole)
     }
 
     /// Whether it has any part of its own object, or the clock.
@@ -301,23 +306,25 @@ impl Footprint {
     }
 
     pub fn fields(&self) -> Footprint {
-        self.iter().filter(|used| used.container().is_some_and(|container| container.is_of(Part::State))).collect()
+        self.iter().filter(|used| used.is_field()).collect()
     }
 
     pub fn reads(&self) -> Footprint {
         self.iter().filter(|used| used.is_read()).collect()
     }
 
-    /// Stands for many names by all of the state, the stores and so on.
+    /// Replaces the commonest kinds of name by all of the parts that hold them, such as keys by their stores.
     #[cold]
     fn widen(&mut self) {
-        self.0.retain(|used| used.kind() < NAMED);
-        for part in [Part::State, Part::Stores, Part::Items, Part::Timers, Part::Watches, Part::Targets, Part::Others] {
-            for (some, all) in [(Mode::ReadsSome, Mode::Reads), (Mode::ChangesSome, Mode::Changes)] {
-                if self.has(Use::of(part, some)) {
-                    self.add(part, all);
-                }
+        while self.0.len() > USES_MAX / 2 {
+            let count = |kind: &u64| self.iter().filter(|used| used.kind() == *kind).count();
+            let commonest = (NAMED..=KEY).max_by_key(count).expect("there are kinds");
+            for used in self.0.iter_mut().filter(|used| used.kind() == commonest) {
+                let some = used.container().expect("it is named");
+                *used = some.with(if some.mode() == Mode::ReadsSome { Mode::Reads } else { Mode::Changes });
             }
+            self.0.sort_unstable();
+            self.0.dedup();
         }
     }
 }
@@ -348,6 +355,25 @@ mod tests {
         assert!((0..2_000).all(|n| all.clashes_with(&field(n, Mode::Changes))));
         assert!((0..2_000).all(|n| all.clashes_with(&key(n, Mode::Reads))));
         assert!(!all.clashes_with(&field(0, Mode::Reads)));
+    }
+
+    #[test]
+    fn a_turn_with_very_many_keys_is_still_compared_with_its_reach() {
+        let mut reach = Footprint::of(Part::Store(b"scores"), Mode::Changes);
+        reach.add(Part::Field(b"price"), Mode::Reads);
+        let mut used = Footprint::of(Part::Field(b"price"), Mode::Reads);
+        (0..5_000).for_each(|n| used.add(Part::Key(b"scores", format!("{n}").as_bytes()), Mode::Changes));
+        assert_eq!(used.beyond(&reach).count(), 0);
+        used.add(Part::Field(b"stock"), Mode::Reads);
+        assert_eq!(Vec::from_iter(used.beyond(&reach)), [Use::of(Part::Field(b"stock"), Mode::Reads)]);
+    }
+
+    #[test]
+    fn a_claim_that_0_4_0_stored_for_a_timer_still_allows_that_timer() {
+        let kept = Footprint::of(Part::Timer(b"_close"), Mode::Changes);
+        let mut used = kept.clone();
+        used.add(Part::DUE_TIMES, Mode::Changes);
+        assert!(kept.allows(&Footprint::default(), &used));
     }
 
     #[test]

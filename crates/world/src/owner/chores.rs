@@ -162,6 +162,7 @@ impl Owner {
         }
         self.code.loads.expire(cx.link.now);
         self.code.audience.expire(cx);
+        self.code.scripts.superseded.expire(self.books.now_ms);
         self.memory.waiting.forget_old_code();
         self.readers.expire(cx.link.now);
         self.readers.streams.probe_creators(&mut cx.link);

@@ -183,7 +183,9 @@ impl Cluster {
         let rows = process.node.take_rows_walked();
         process.rests_until += rows * self.setup.row_time;
         if self.setup.witnesses_calls {
-            let lanternfall_world::Witnessed { calls, moves, ends, paths, views } = process.node.take_witnessed();
+            let lanternfall_world::Witnessed { calls, moves, ends, paths, misses, views } =
+                process.node.take_witnessed();
+            assert!(misses.is_empty(), "the walk has missed something that these handlers use: {misses:?}");
             self.fast_paths.add(&paths);
             self.witnessed_views.add(id, views);
             self.witnessed.entry(id).or_default().extend(calls);

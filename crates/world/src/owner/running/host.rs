@@ -212,6 +212,10 @@ impl Host for TurnHost<'_> {
         self.actions.has_let_go || self.owner.running.handlers.gates.is_contested(self.start)
     }
 
+    fn checks_counts(&self) -> bool {
+        self.progress.claim.as_ref().is_some_and(|claim| claim.has_reach())
+    }
+
     fn prefetch(&mut self, ids: &[Name]) {
         for id in ids.iter().filter(|id| check_id(id).is_ok() && !self.owner.books.has_object_slot(id)) {
             self.cx.replicas.prefetch(id, None, &mut self.cx.link);

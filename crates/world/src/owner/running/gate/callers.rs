@@ -22,6 +22,14 @@ const OBJECT_BITS: u64 = (1 << 16) - 1;
 /// Among a call's causes, says that a start waits for it. No real one has this token either.
 const FOR_START: (u64, u32) = (limits::COUNT_END, u32::MAX);
 
+/// Among a letter's causes, says that a timer, a send, a watch or a start has begun its chain, and no client.
+const UNASKED: (u64, u32) = (limits::COUNT_END, u32::MAX - 1);
+
+/// Any waiting handler may have caused such a letter, so the letter cannot count as earlier than one.
+pub fn is_unasked(callers: Option<&Callers>) -> bool {
+    callers.is_some_and(|callers| callers.claims.contains(&UNASKED))
+}
+
 pub fn new_token(object: &Name, cx: &mut Context) -> u64 {
     (cx.link.random.u64(..limits::COUNT_END) & !OBJECT_BITS) | (xxh3_64(object.as_bytes()) & OBJECT_BITS)
 }
@@ -51,7 +59,8 @@ impl Turn {
         });
         let own = own.into_iter().chain(mark.filter(|_| is_event).map(Mark::as_cause));
         let above = callers.iter().flat_map(|it| &it.claims).copied().filter(|cause| Mark::of_cause(*cause).is_none());
-        let claims: Vec<_> = self.start.is_init.then_some(FOR_START).into_iter().chain(above).chain(own).collect();
+        let flags = [self.start.is_init.then_some(FOR_START), self.start.origin.is_none().then_some(UNASKED)];
+        let claims: Vec<_> = flags.into_iter().flatten().chain(above).chain(own).collect();
         (!claims.is_empty()).then(|| Arc::new(Callers { claims, timeout_ms: 0 }))
     }
 

@@ -7,6 +7,8 @@
 //!
 //! A leaf is *brief* if it also has no read, sleep, lock or spawn. A reach needs that, and it is guessed, asked for and checked
 //! in the same ways.
+//!
+//! A deploy can make an answer wrong. A caller that the refusal would end half-way then gets the code that it had asked about.
 
 use super::questions::{Query, send_question};
 use crate::context::Context;
@@ -16,12 +18,13 @@ use crate::owner::code::scripts::has_newest_code;
 use crate::owner::running::handlers::Handler;
 use crate::owner::running::turn::{Actions, Turn};
 use crate::request::marks::Mark;
-use crate::{Topic, Word};
+use crate::{Patience, Topic, Word};
 use lanternfall_model::protocol::{Op, Reply};
 use lanternfall_model::{Code, Error, Map, Name, Set};
-use lanternfall_script::{Call, Engine, Leaf};
+use lanternfall_script::{Call, Engine, Leaf, Script};
+use std::sync::Arc;
 
-/// How long an answer counts for other callers. A deploy that ends a leaf can give `conflict` for so long.
+/// How long an answer counts for other callers. After a deploy that ends a leaf, new callers may get the old code for so long.
 const TRUST_MS: u64 = 1_000;
 /// Each run of a turn may call another handler. Past this many questions, the caller takes the gate.
 const QUESTIONS: usize = 3;
@@ -192,8 +195,11 @@ impl Owner {
 
     /// Whether a letter's mark is true of the code that would run it.
     pub(in crate::owner) fn may_run_letter(&self, handler: &Turn, engine: &mut Engine) -> bool {
-        let creator = &self.books.kinds[handler.start.kind as usize].creator;
-        let (script, name) = (&handler.script, &handler.start.event.name);
+        self.is_mark_true(handler, &handler.script, engine)
+    }
+
+    fn is_mark_true(&self, handler: &Turn, script: &Script, engine: &mut Engine) -> bool {
+        let (creator, name) = (&self.books.kinds[handler.start.kind as usize].creator, &handler.start.event.name);
         match handler.mark() {
             None | Some(Mark::OneTurn) => true,
             Some(Mark::Leaf) => !script.has_handler(name) || engine.leaf(script, creator, name).0.is_some(),
@@ -205,12 +211,26 @@ impl Owner {
     /// Ends a marked letter that must run nothing, and says whether it was one.
     #[cold]
     pub(in crate::owner) fn turn_away(&mut self, handler: &mut Handler, engine: &mut Engine, cx: &mut Context) -> bool {
-        let may_run = self.may_run_letter(handler, engine);
-        if !may_run {
-            let error = self.not_a_leaf(handler);
-            self.refuse_letter(handler, error, cx);
+        if self.may_run_letter(handler, engine) {
+            return false;
         }
-        !may_run
+        if let Some(script) = self.surveyed_code(handler, engine) {
+            (handler.start.script, handler.script) = (script.hash, script);
+            return false;
+        }
+        let error = self.not_a_leaf(handler);
+        self.refuse_letter(handler, error, cx);
+        true
+    }
+
+    /// For a letter whose caller must finish: the newest of the replaced versions that fits its mark and its object's state.
+    fn surveyed_code(&self, handler: &Turn, engine: &mut Engine) -> Option<Arc<Script>> {
+        let must_finish = handler.progress.terms.patience == Patience::Always;
+        let fits = |old: &&Arc<Script>| {
+            (must_finish && old.state_version() == handler.script.state_version())
+                && (old.has_handler(&handler.start.event.name) && self.is_mark_true(handler, old, engine))
+        };
+        self.code.scripts.superseded.of(handler.start.kind).find(fits).cloned()
     }
 
     /// Ends a called handler that has ended no turn. Its caller starts again if it is a reader, and otherwise gets the error.

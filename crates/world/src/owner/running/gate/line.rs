@@ -13,7 +13,8 @@
 //! A reach or a reservation keeps out only some events, where a holder keeps all in their order. So an event that waits for
 //! one has a `Lead`, and bars its client's later events that clash with it.
 
-use super::index::Index;
+use super::index::{Index, last_before};
+use super::ranks::existence;
 use super::want::{Keeps, Need};
 use crate::ledger::{Footprint, Use};
 use crate::load::pace::Pace;
@@ -320,9 +321,7 @@ impl Line {
             // Its reach keeps later ones out already.
             Need::Turn { keeps: Keeps::Rank, .. } => {}
             Need::Turn { keeps: Keeps::Reach, scope: Some(scope), .. } => {
-                let mut wanted = scope.against_sharers();
-                wanted.join(&scope.posts);
-                index(&mut self.reaching, place, &wanted);
+                index(&mut self.reaching, place, &scope.present());
                 index(&mut self.used, place, &scope.to_end);
             }
             Need::Turn { used, keeps, scope } => {
@@ -377,8 +376,7 @@ impl Line {
             Keeps::Share { firm, counts, .. } => last_of(&self.takers)
                 .max(self.used.last_clash_before(firm, place))
                 .max(self.kept.last_clash_before(counts, place))
-                .max(self.reaching.last_clash_before(firm, place))
-                .max(self.reaching.last_clash_before(counts, place))
+                .max(self.reaching.users_of(existence()).and_then(|all| last_before(all, place)))
                 .max(of_targets()),
             Keeps::Reach => last_of(&self.takers)
                 .max(last_of(&self.unshown))

@@ -5,11 +5,13 @@
 //! - **One letter.** A write or call is *declared* if plain code follows it, and its callee cannot call back. If the handler
 //!   will use its object again, it keeps just those parts, and is a *sharer* (`sharing`).
 //! - **A reach.** Any other handler keeps the parts and the other objects that it can still use, if those can be shown (`reaches`).
+//!   One that then uses more keeps everything (`misses`). Sharers and reaches never overlap.
 //! - **The whole gate.** Calls back run inside such a handler, so the `holders` form a stack.
 //!
 //! The first two kinds have `ranks`. Whoever clashes with an older handler waits in the object's `line`. But a plain write, or
 //! a handler that ends in one turn, may *pass*. It counts as earlier, so it must clash with nothing that has been used so far. If it
-//! has *looked* at the clock or at another object, it must also change nothing.
+//! has *looked* at the clock or at another object, it must also change nothing. Only work that a client has begun may pass,
+//! since a waiting handler may have caused any other.
 //!
 //! No turn is stopped beforehand. It runs, `ruling` compares what it has used with what others hold, and a turn that may
 //! not stand is undone and runs again later. An object that no one holds has no gate in memory, and costs one look-up.
@@ -28,6 +30,7 @@ mod invariants;
 mod knocks;
 mod leaves;
 mod line;
+mod misses;
 mod partings;
 mod passing;
 mod questions;
@@ -173,7 +176,7 @@ impl Gates {
             let mut idle = self.by_object.remove(&key).expect("just seen");
             (idle.knocks, idle.tracing, idle.line.favoured, idle.ranks.usual_trip_ms) = Default::default();
             idle.ranks.favours_brief = false;
-            idle.ranks.passing.unseal();
+            idle.ranks.passing.forget();
             self.first_rank = self.first_rank.max(idle.ranks.next_rank);
             if self.spare.len() < SPARE_GATES {
                 self.spare.push(idle);
@@ -233,9 +236,7 @@ impl Gates {
     pub fn restore(&mut self, handler: &Handler, now_ms: u64) {
         self.enter(handler, now_ms);
         if let Some(rank) = handler.reach_rank() {
-            let passing = &mut self.open(key(&handler.start)).ranks.passing;
-            passing.seal_before(rank + 1);
-            passing.note(rank, &scope::source_of(handler).into_iter().collect(), None);
+            self.open(key(&handler.start)).ranks.passing.restore(rank, scope::source_of(handler));
         }
     }
 

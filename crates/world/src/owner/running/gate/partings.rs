@@ -98,15 +98,16 @@ impl Owner {
     /// The best way to part a circle at a party that waits.
     pub(super) fn parting_at(&self, object: &Name, party: &Party, approach: &Approach) -> Option<Parting> {
         let Some(handler) = self.handler_of(party) else {
-            return approach.refusal(self.job_of(object, party).filter(|job| !job.is_send())?.origin.seq);
+            let job = self.job_of(object, party).filter(|job| !job.is_send())?;
+            let may_pass_now = matches!(party, Party::Write(_)) && job.sender().is_some() && !job.is_in_circle;
+            return approach.refusal(job.origin.seq).into_iter().chain(may_pass_now.then_some(Parting::Retry)).min();
         };
         let (gate, start) = (self.gates().of(&handler.start), &handler.start);
         let is_draft = handler.notes.is_empty() && !handler.progress.had_effect;
         let is_letter = is_draft && start.event.from.is_some();
         let is_light = handler.has_intent() || gate.is_some_and(|gate| gate.holders.is_only_a_draft(handler.id));
         let need = gate.and_then(|gate| gate.line.need_at(handler.place()));
-        let may_pass_now =
-            matches!(need, Some(Need::Turn { .. })) && !handler.draft.as_ref().is_some_and(|it| it.seat.has_retried);
+        let may_pass_now = matches!(need, Some(Need::Turn { .. })) && !handler.is_in_circle();
         let knocks = handler.open_knock().is_some();
         let ways = [
             (is_light && matches!(approach, Approach::Gate)).then_some(Parting::LetGo),
@@ -123,12 +124,16 @@ impl Owner {
     /// Parts a circle at the last of these parties, each of which waits for the next.
     pub(super) fn part(&mut self, object: &Name, parting: Parting, parties: &[Party], cx: &mut Context) {
         let (party, before) = parties.split_last().expect("the circle passes through this object");
-        let Party::Handler(id) = *party else { return self.refuse_job(object, party, cx) };
+        let id = match (party, parting) {
+            (Party::Handler(id), _) => *id,
+            (Party::Write(place), Parting::Retry) => return self.retry_write(object, *place),
+            _ => return self.refuse_job(object, party, cx),
+        };
         match parting {
             Parting::LetGo => self.give_way(id, before.last()),
             Parting::Retry => {
                 let letter = self.running.handlers.get_mut(id);
-                letter.draft().seat.has_retried = true;
+                letter.draft().seat.is_in_circle = true;
                 self.wake_waiter(id);
             }
             Parting::Waive => self.end_knock(id, Stage::Waived),
@@ -183,6 +188,14 @@ impl Owner {
                 self.handler_of(party).filter(|handler| handler.obstacle() == Some(Obstacle::Gate)).map(Handler::place)
             }
         }
+    }
+
+    fn retry_write(&mut self, object: &Name, place: u64) {
+        let (key, _) = self.gate_at(object).expect("the write is in its line");
+        if let Some(Waiter { who: Who::Write(job), .. }) = self.gate_mut(&key).line.get_mut(place) {
+            job.is_in_circle = true;
+        }
+        self.test_again(key, place);
     }
 
     fn refuse_job(&mut self, object: &Name, party: &Party, cx: &mut Context) {

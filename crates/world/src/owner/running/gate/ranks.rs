@@ -3,8 +3,10 @@
 //! A handler with one letter is *declared*, and `sharing` says what it keeps. Any other keeps its *reach*, as `reaches` says.
 //! An older handler never waits for a younger one.
 
-use super::index::Index;
+use super::index::{Index, last_before};
 use super::scope::Scope;
+use super::want::Asker;
+use super::writes::SPARED_MS;
 use super::{Key, passing::Passing};
 use crate::ledger::{Claim, Footprint, Mode, Part, Role, Use};
 use crate::owner::Owner;
@@ -24,6 +26,8 @@ pub(super) struct Ranked {
     pub(super) handler: u64,
     pub(super) claim: Arc<Claim>,
     since_ms: u64,
+    /// When a delete first gave up waiting for it.
+    refused_delete_ms: Option<u64>,
     /// The younger handlers that have their answers, and wait for this one to keep less.
     followers: Vec<u64>,
 }
@@ -53,8 +57,6 @@ pub struct Ranks {
     pub usual_trip_ms: u64,
     /// A handler could have kept a reach here. So declared calls are marked brief where they can be, or they would keep it out.
     pub favours_brief: bool,
-    /// The oldest handler with a reach when a delete first gave up waiting for it, and when that was.
-    pub refused_delete: Option<(u64, u64)>,
 }
 
 /// Who has posted a letter.
@@ -75,7 +77,7 @@ pub(super) fn way_to(target: &Name, poster: Poster) -> Use {
 }
 
 /// Every reach has this, since its handler needs the object to exist.
-fn existence() -> Use {
+pub(super) fn existence() -> Use {
     Use::of(Part::Object, Mode::ReadsSome)
 }
 
@@ -118,7 +120,8 @@ impl Ranks {
         let rank = claim.rank().expect("the caller has matched its role");
         self.by.add(rank, claim);
         self.favours_brief |= claim.reach_rank().is_some();
-        let ranked = Ranked { rank, handler, claim: claim.clone(), since_ms: now_ms, followers: Vec::new() };
+        let (claim, followers) = (claim.clone(), Vec::new());
+        let ranked = Ranked { rank, handler, claim, since_ms: now_ms, refused_delete_ms: None, followers };
         if rank < self.next_rank {
             // A new owner finds them in any order.
             return self.all.insert(self.position_of(rank), ranked);
@@ -132,8 +135,7 @@ impl Ranks {
         let at = self.position_of(rank);
         let Ranked { claim, since_ms, followers, .. } = match next {
             Some(next) => {
-                let (handler, claim) = (self.all[at].handler, next.clone());
-                let ranked = Ranked { rank, handler, claim, since_ms: now_ms, followers: Vec::new() };
+                let ranked = Ranked { claim: next.clone(), since_ms: now_ms, followers: Vec::new(), ..self.all[at] };
                 std::mem::replace(&mut self.all[at], ranked)
             }
             None => self.all.remove(at).expect("it has this rank"),
@@ -195,6 +197,17 @@ impl Ranks {
         self.by.footprints.users_of(existence()).map(|sharers| sharers[0]).into_iter().chain(self.first_reach()).min()
     }
 
+    /// The last that keeps any part, and has not kept out a delete for so long that it counts as a runaway.
+    pub fn last_against_removal(&self, now_ms: u64) -> Option<Rank> {
+        let is_spared = |it: &&Ranked| it.refused_delete_ms.is_none_or(|ms| now_ms < ms + SPARED_MS);
+        self.all.iter().rev().filter(is_spared).find(|it| it.claim.is_sharer()).map(|it| it.rank)
+    }
+
+    pub fn note_refused_delete(&mut self, now_ms: u64) {
+        let newcomers = self.all.iter_mut().rev().take_while(|it| it.refused_delete_ms.is_none());
+        newcomers.for_each(|it| it.refused_delete_ms = Some(now_ms));
+    }
+
     /// The oldest with a letter out to the target.
     pub fn first_to(&self, target: &Name) -> Option<Rank> {
         let posters = [Poster::Declared, Poster::Sharer, Poster::Reaching].into_iter();
@@ -213,23 +226,22 @@ impl Ranks {
         self.by.ways.last_clash_before(&used, end).max(self.by.reaches.last_clash_before(&used, end))
     }
 
-    /// The last before this rank that keeps out a turn of a handler with a reach. No exception for one letter holds for that.
+    /// The last before this rank that keeps out a turn of a handler with a reach. Every sharer does.
     pub fn last_against_reach(&self, scope: &Scope, end: Rank) -> Option<Rank> {
-        let Indexes { footprints, counts, reaches, .. } = &self.by;
+        if scope.may_use_anything {
+            return self.position_of(end).checked_sub(1).map(|at| self.all[at].rank);
+        }
+        let Indexes { footprints, reaches, .. } = &self.by;
         let of_reaches = reaches.last_clash_before(&scope.now, end).max(reaches.last_clash_before(&scope.posts, end));
         let of_premises =
             self.by.premises.last_clash_before(&scope.to_end, end).max(self.passing.last_of_avatar(scope, end));
         let of_reaches = of_reaches.max(of_premises).max(self.by.premises.last_reader_before(&scope.now, end));
-        if footprints.is_empty() {
-            return of_reaches;
-        }
-        let used = scope.against_sharers();
-        of_reaches.max(footprints.last_clash_before(&used, end)).max(counts.last_clash_before(&used, end))
+        of_reaches.max(footprints.users_of(existence()).and_then(|sharers| last_before(sharers, end)))
     }
 
     /// The last reach that keeps out any other turn, which has used this. Its code ahead must be clear too, since its later
-    /// turns are not compared again.
-    pub fn last_reach_against(&self, used: &Footprint, scope: Option<&Scope>, may_pass: bool) -> Option<Rank> {
+    /// turns are not compared again. `passer` is its asker, if that may pass.
+    pub fn last_reach_against(&self, used: &Footprint, scope: Option<&Scope>, passer: Option<&Asker>) -> Option<Rank> {
         if scope.is_some_and(|scope| scope.may_use_anything) {
             return self.last_reach();
         }
@@ -241,9 +253,11 @@ impl Ranks {
         });
         let of_avatar = scope.and_then(|scope| self.passing.last_of_avatar(scope, Rank::MAX));
         let firm = self.by.premises.last_clash_before(all, Rank::MAX).max(of_letters).max(of_avatar);
-        let passes =
-            || self.by.reaches.first_clash(all).is_some_and(|first| self.passing.place_of(all, scope) <= first);
-        self.by.reaches.last_clash_before(all, Rank::MAX).filter(|_| !(may_pass && passes())).max(firm)
+        let passes = |asker: &Asker| {
+            let place = self.passing.place_of(all, scope, asker.is_in_circle);
+            self.by.reaches.first_clash(all).is_some_and(|first| place <= first)
+        };
+        self.by.reaches.last_clash_before(all, Rank::MAX).filter(|_| !passer.is_some_and(passes)).max(firm)
     }
 
     /// Those who have their answers, and wait for older handlers.

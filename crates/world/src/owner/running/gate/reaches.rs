@@ -2,7 +2,7 @@
 //!
 //! The engine finds the reach at the first wait, and a smaller one at later waits. Each turn stands only if its scope clashes
 //! with no older handler's reach, and is otherwise undone until that has shrunk. So every two uses that clash happen in the order
-//! of rank, and the result is that of whole handlers in that order. Each later turn must lie within its own reach.
+//! of rank, and the result is that of whole handlers in that order. Each later turn is compared with its own reach (`misses`).
 //!
 //! That order alone would let an answer travel back in time. An audit reads a total, and then asks each member. A member's
 //! payment raises the total, hears that, and marks itself as paid before the audit asks. So what a handler has relied on of its own
@@ -14,17 +14,18 @@
 
 use super::callers::new_token;
 use super::intents::KNOCKS_MAX;
+use super::misses::is_unbounded;
 use super::ranks::Rank;
-use super::ruling::{Ruling, beyond_proof, fails, timed_call, waits_for};
+use super::ruling::{Ruling, fails, timed_call, waits_for};
 use super::scope::{Scope, sends, use_of};
 use super::surveys::Callees;
-use super::uses::{self, is_awaited};
+use super::uses::{self, Ahead, is_awaited};
 use super::votes::Vote;
 use super::want::{Asker, Keeps, Need, Want};
 use super::{Gate, LOOK_COST, key};
 use crate::context::Context;
 use crate::fast_paths::FastPath;
-use crate::ledger::{Awaited, Claim, Footprint, Mode, Part, Role};
+use crate::ledger::{Awaited, Claim, Footprint, Mode, Part, Role, Use};
 use crate::owner::Owner;
 use crate::owner::running::actions::lets_others_in;
 use crate::owner::running::handlers::Handler;
@@ -71,7 +72,8 @@ impl Handler {
     fn reach_with(&self, code: &Reachable, actions: &Actions) -> Footprint {
         let mut reach = uses::of_reach(code);
         for wait in &self.progress.waits {
-            match &wait.on {
+            // A trade that has lacked the object's items may be made again, and its failure is a look at those.
+            match wait.lacking.as_deref().unwrap_or(&wait.on) {
                 Awaited::Read { query, .. } if query.ids() == std::slice::from_ref(&self.start.event.object) => {
                     reach.add(Part::Items, Mode::Reads)
                 }
@@ -95,14 +97,22 @@ fn only_looks(code: &Reachable) -> bool {
 }
 
 impl Owner {
-    pub(super) fn walk(&mut self, Waiting { frame, patch, actions }: Waiting, engine: &Engine) -> Option<Reachable> {
+    pub(super) fn walk(
+        &mut self,
+        Waiting { frame, patch, actions }: Waiting,
+        engine: &Engine,
+        cx: &Context,
+    ) -> Option<Reachable> {
         if engine.returns_after(frame).is_some() {
             return Some(Reachable::default());
         }
         let patched = patch.has_fields().then(|| actions.state.patched(patch));
         let (code, cost) = engine.reachable(frame, patched.as_ref().unwrap_or(&actions.state));
         self.schedule.queues.charge(cost as usize);
-        code.ok()
+        let mut code = code.ok()?;
+        code.uses.truncate(cx.link.capacities.reach_parts);
+        code.callees.truncate(cx.link.capacities.reach_parts);
+        Some(code)
     }
 
     /// Whether the handler keeps a reach, and an older one clashes with that.
@@ -154,7 +164,7 @@ impl Owner {
         if is_inside || has_knocked_to_hold || !handler.may_keep_reach(turn) {
             return None;
         }
-        let code = self.walk(turn, engine)?;
+        let code = self.walk(turn, engine, cx)?;
         let (key, is_reader) = (key(&handler.start), handler.is_reader(patch, actions));
         if let Some(gate) = self.gates_mut().by_object.get_mut(&key) {
             gate.ranks.favours_brief = true;
@@ -225,6 +235,27 @@ impl Owner {
         Some(Ok(Some(Arc::new(Claim { is_reader, ..claim }))))
     }
 
+    /// The footprint and the scope of a later turn. In the scope a field is counted if the reach says so, and the turn has done so.
+    fn uses_in_reach(
+        &mut self,
+        handler: &Handler,
+        (looks, patch): (Looks, Option<&Packed>),
+        turn: (&Actions, bool),
+    ) -> (Footprint, Box<Scope>) {
+        let claim = handler.progress.claim.as_ref().expect("it has a reach");
+        let counted = looks.counted.iter().map(|field| Use::of(Part::Field(field.as_bytes()), Mode::ChangesSome));
+        let counts = Footprint::from_iter(counted.filter(|count| claim.footprint.has(*count)));
+        // Version 0.4.0 took more code for counts. A new owner has no record by which a miss could stand, so it trusts the reach.
+        let passing = &self.gates().of(&handler.start).expect("it has a rank there").ranks.passing;
+        let counts =
+            if claim.rank().is_some_and(|rank| passing.is_restored(rank)) { &claim.footprint } else { &counts };
+        let used = uses::of_turn(handler, (looks, patch), turn, &self.trades);
+        let mut scope = Scope::in_reach(handler, &used, turn, &self.trades);
+        scope.now = scope.now.with_counts_of(counts);
+        self.schedule.queues.charge(LOOK_COST * (scope.now.size() + scope.posts.size()));
+        (used, scope)
+    }
+
     /// Judges a later turn of a handler that keeps a reach.
     pub(super) fn rule_in_reach(
         &mut self,
@@ -242,20 +273,20 @@ impl Owner {
             TurnEnd::Suspended { handler: frame, patch } => (frame.looks(), Some(patch)),
             TurnEnd::Finished { patch, .. } => (*looks.unwrap_or_default(), Some(patch)),
             TurnEnd::Failed { .. } => (*looks.unwrap_or_default(), None),
+            // One that has paused behind a clashing reach runs again after any other turn, so it need not be protected.
+            TurnEnd::Paused { handler: frame, .. } if !self.follows_clashing_reach(handler) => {
+                let past = self.uses_in_reach(handler, (frame.looks(), None), (actions, false)).1.present();
+                let rank = handler.reach_rank().expect("it has a reach");
+                self.gate_mut(&key(&handler.start)).ranks.passing.note(rank, &past, handler.session);
+                return Ok(None);
+            }
             TurnEnd::Paused { .. } | TurnEnd::Preempted { .. } | TurnEnd::Restart { .. } => return Ok(None),
         };
-        let claim = handler.progress.claim.clone().expect("it has a reach");
-        let used = uses::of_turn(handler, (looks, patch), (actions, patch.is_none()), &self.trades);
-        let mut scope = Scope::in_reach(handler, &used, (actions, patch.is_none()), &self.trades);
-        let present = scope.present();
-        self.schedule.queues.charge(LOOK_COST * present.size());
-        if present.is_widened() {
-            scope.now = claim.footprint.clone();
-        } else if claim.footprint.allows(&claim.counts, &present) {
-            scope.now = scope.now.with_counts_of(&claim.footprint);
-        } else {
-            return fails(beyond_proof());
-        }
+        let (used, mut scope) = self.uses_in_reach(handler, (looks, patch), (actions, patch.is_none()));
+        let claim = match self.compare_with_reach(handler, &mut scope, cx) {
+            Ok(claim) => claim,
+            Err(error) => return fails(error),
+        };
         let (past, rank) = (scope.present(), claim.rank().expect("it has a reach"));
         let gate = self.gates().of(&handler.start).expect("it has a rank there");
         let mut whole_past = past.clone();
@@ -283,9 +314,12 @@ impl Owner {
         if lets_others_in {
             return Ok(Some(Arc::new(Claim::new(claim.token, Role::Rests, Footprint::default()))));
         }
-        let premises = past.premises();
+        if let Some(holds) = self.claim_to_hold(handler, &claim, &past) {
+            return Ok(Some(holds));
+        }
+        let (premises, turn) = (past.premises(), Waiting { frame, patch, actions });
         self.gates_mut().past_of_next_claim = past;
-        Ok(Some(self.next_claim(handler, claim, (premises, may_end), Waiting { frame, patch, actions }, engine)))
+        Ok(Some(self.next_claim(handler, claim, (premises, may_end), turn, engine, cx)))
     }
 
     /// `premises` are those of this turn. The handler `may_end` if no older one's premises keep it from that.
@@ -296,6 +330,7 @@ impl Owner {
         (mut premises, may_end): (Footprint, bool),
         turn: Waiting,
         engine: &Engine,
+        cx: &Context,
     ) -> Arc<Claim> {
         let Role::Reaches { rank, premises: ref earlier, .. } = claim.role else { unreachable!("it has a reach") };
         premises.join(earlier);
@@ -306,7 +341,8 @@ impl Owner {
             return claim;
         }
         let letters = self.letters_of(handler, turn.actions);
-        let found = self.walk(turn, engine).map(|code| (handler.reach_with(&code, turn.actions), only_looks(&code)));
+        let code = if is_unbounded(&claim) { None } else { self.walk(turn, engine, cx) };
+        let found = code.map(|code| (handler.reach_with(&code, turn.actions), only_looks(&code)));
         let (reach, only_looks) = match found {
             Some((reach, only_looks)) if claim.footprint.covers(&reach) => (reach, only_looks),
             _ => (claim.footprint.clone(), false),
@@ -316,7 +352,7 @@ impl Owner {
         let is_done = (only_looks && may_end && !turn.frame.is_forked() && !reach.touches(Part::Items))
             && [&by.reaches, &by.ways].iter().all(|index| index.last_clash_before(&reach, rank).is_none())
             // Views in a loop are no closing views.
-            && (engine.returns_after(turn.frame).is_some() || self.code_ahead(turn.frame, engine).is_some());
+            && (engine.returns_after(turn.frame).is_some() || self.code_ahead(turn.frame, engine).is_some_and(|code| Ahead::of(&code, true).is_empty()));
         let (role, reach) = match &letters[..] {
             [to] if is_done => (Role::Brief { to: to.clone(), rank }, Footprint::default()),
             [] if is_done => (Role::Finishes, Footprint::default()),

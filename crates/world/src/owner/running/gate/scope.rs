@@ -143,14 +143,4 @@ impl Scope {
         }
         used
     }
-
-    /// A sharer does not list the targets of its sends and spawns, so any use of another object must wait for those.
-    pub fn against_sharers(&self) -> Footprint {
-        let mut used = self.now.clone();
-        if !self.posts.is_empty() || self.now.touches(Part::Others) {
-            used.add(Part::Sends, Mode::Reads);
-            used.add(Part::Spawns, Mode::Reads);
-        }
-        used
-    }
 }

@@ -72,8 +72,7 @@ impl Ranks {
     /// A reach with no other object in it is that of one turn, which would only be undone if it ran before its leader's.
     fn leader_of_last_turn(&self, claim: &Claim) -> Option<Rank> {
         let rank = claim.reach_rank().filter(|_| !claim.footprint.touches(Part::Others))?;
-        let indexes = [&self.by.reaches, &self.by.footprints, &self.by.counts];
         let of_past = self.passing.past_at(rank).and_then(|past| self.by.premises.last_clash_before(past, rank));
-        indexes.into_iter().filter_map(|index| index.last_clash_before(&claim.footprint, rank)).max().max(of_past)
+        self.by.reaches.last_clash_before(&claim.footprint, rank).max(of_past)
     }
 }

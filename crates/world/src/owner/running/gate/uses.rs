@@ -89,6 +89,7 @@ fn add_action(used: &mut Footprint, call: &Call, own: &Name) {
             used.add(timer(&reply.0), Mode::Changes);
         }
         Call::Send { id, .. } => used.add(Part::Target(id.as_bytes()), Mode::Changes),
+        Call::Timer { .. } => used.add(Part::DUE_TIMES, Mode::Changes),
         _ => {}
     }
     let part = match call {
@@ -134,15 +135,22 @@ fn part_of(reach: &Reach) -> Part<'_> {
     }
 }
 
+/// The parts that code ahead uses, with the due times for each timer.
+fn parts_of(uses: &[(Reach, Access)]) -> impl Iterator<Item = (Part<'_>, Access)> {
+    let has_timer = uses.iter().any(|(reach, _)| matches!(reach, Reach::Timer(_)));
+    let parts = uses.iter().map(|(reach, access)| (part_of(reach), *access));
+    parts.chain(has_timer.then_some((Part::DUE_TIMES, Access::Changes)))
+}
+
 pub fn of_reach(code: &script::Reachable) -> Footprint {
     let mut reach = Footprint::of(Part::Object, Mode::ReadsSome);
-    for (part, access) in &code.uses {
+    for (part, access) in parts_of(&code.uses) {
         let mode = match access {
             Access::Reads => Mode::Reads,
             Access::Counts => Mode::ChangesSome,
             Access::Changes => Mode::Changes,
         };
-        reach.add(part_of(part), mode);
+        reach.add(part, mode);
     }
     code.callees.iter().for_each(|(id, _)| reach.add(Part::Callee(id.as_bytes()), Mode::Reads));
     reach
@@ -165,8 +173,7 @@ impl Ahead {
     pub fn of(code: &script::Ahead, has_looked: bool) -> Ahead {
         let mut ahead = Ahead::default();
         let script::Ahead::Uses(uses) = code else { return ahead };
-        for (reach, access) in uses {
-            let part = part_of(reach);
+        for (part, access) in parts_of(uses) {
             // A sharer that has looked has a place in the order. Its sends would show another if they landed late, and no
             // plain turn may come between it and its counts.
             match access {

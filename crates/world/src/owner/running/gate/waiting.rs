@@ -61,7 +61,7 @@ pub struct Seat {
     pub(super) asking: Option<Box<Asking>>,
     pub(super) knocking: Option<Box<Knocking>>,
     /// It has tried once more to pass, before a circle refuses it.
-    pub(super) has_retried: bool,
+    pub(super) is_in_circle: bool,
     /// A holder has let go for it, since it last did so for another letter.
     pub(super) is_favoured: bool,
     /// How often it has had the gate in that way, only to pass it on to another letter.

@@ -1,7 +1,7 @@
 //! A plain write waits in its object's line while it clashes with a holder or a sharer, unless it is a call back.
 //!
 //! A delete is a write of everything. It waits for half of its time at most, and then gets `conflict`. A handler that runs
-//! away must not keep its object for ever, so a delete passes a holder that has turned one down a minute before.
+//! away must not keep its object for ever, so a delete passes each handler that has turned one down a minute before.
 
 use super::Gate;
 use super::line::{Client, Shelf, Who};
@@ -13,7 +13,7 @@ use crate::request::{Caller, Job};
 use lanternfall_model::protocol::{Op, Write};
 use lanternfall_model::{Error, MS, Micros, Name, limits};
 
-const SPARED_MS: u64 = 60_000;
+pub(super) const SPARED_MS: u64 = 60_000;
 /// A script's write has no deadline, and takes room in a channel that healthy objects share. So it waits only this long for
 /// a start that is broken, and for one that sits out an outage as long as any writer may. While the start runs, it looks
 /// again now and then.
@@ -26,6 +26,8 @@ impl Asker<'_> {
             callers: job.callers(),
             client: job.is_ordered.then_some(Client { session: job.origin.session, is_for_avatar: false }),
             passes_start: passes_start(&job.op),
+            is_in_circle: job.is_in_circle,
+            is_removal: job.op.is_removal(),
             ..Asker::default()
         }
     }
@@ -86,7 +88,7 @@ impl Owner {
     pub(in crate::owner) fn is_write_kept_out(&self, job: &Job) -> bool {
         (job.op.is_write() || job.op.is_removal())
             && self.keeper_of(job).is_some()
-            && !(job.op.is_removal() && self.has_runaway(&job.object))
+            && !(job.op.is_removal() && self.has_runaway_holder(&job.object))
             && !matches!(&job.op, Op::Pack(packing) if packing.ends_handlers)
     }
 
@@ -97,26 +99,16 @@ impl Owner {
             && self.gate_at(&job.object).is_some_and(|(_, gate)| !gate.holders.is_empty())
     }
 
-    fn has_runaway(&self, id: &Name) -> bool {
-        let Some((_, Gate { holders, ranks, .. })) = self.gate_at(id) else { return false };
-        let oldest = ranks.first_reach().map(|rank| ranks.handler_at(rank));
-        let of_reach = ranks.refused_delete.filter(|(handler, _)| Some(*handler) == oldest).map(|(_, ms)| ms);
-        holders
-            .iter()
-            .next()
-            .and_then(|holder| holder.refused_delete_ms)
-            .or(of_reach)
-            .is_some_and(|ms| ms + SPARED_MS <= self.books.now_ms)
+    fn has_runaway_holder(&self, id: &Name) -> bool {
+        let refused_ms = self.gate_at(id).and_then(|(_, gate)| gate.holders.iter().next()?.refused_delete_ms);
+        refused_ms.is_some_and(|ms| ms + SPARED_MS <= self.books.now_ms)
     }
 
     pub(in crate::owner) fn refuse_delete(&mut self, job: Job, cx: &mut Context) {
         let ((key, _), now_ms) = (self.gate_at(&job.object).expect("a handler is in its way"), self.books.now_ms);
         let Gate { holders, ranks, .. } = self.gates_mut().open(key);
         holders.note_refused_delete(now_ms);
-        let oldest = ranks.first_reach().map(|rank| ranks.handler_at(rank));
-        if ranks.refused_delete.map(|(handler, _)| handler) != oldest {
-            ranks.refused_delete = oldest.map(|handler| (handler, now_ms));
-        }
+        ranks.note_refused_delete(now_ms);
         let advice = "try again, and after a minute a delete will end the same one";
         let error = Error::conflict_at(&job.object, &format!("has a handler that is half done; {advice}"));
         self.unbar_lane(&job);
@@ -173,8 +165,11 @@ impl Owner {
         if let Some((key, _)) = self.gate_at(&job.object).filter(|(_, gate)| gate.ranks.has_reaches())
             && let Some(used) = footprint_of(&job.op)
         {
-            let passing = &mut self.gate_mut(&key).ranks.passing;
-            passing.seal_before(passing.place_of(&used, None));
+            let ranks = &mut self.gate_mut(&key).ranks;
+            ranks.passing.note_passer(&used, None, job.is_in_circle);
+            if !Asker::of_write(job).may_pass() {
+                ranks.passing.record(&used, ranks.next_rank);
+            }
         }
     }
 }
