@@ -642,6 +642,16 @@ Up to 94 they are the bugs of 62b93f0, ranked within their kinds. Those from 100
 | [10601](10601-a-follower-keeps-an-old-count.md) | A follower kept an old count of items after an upgrade's finish | Fixed |
 | [10502](10502-a-large-world-cannot-finish-its-upgrade.md) | `upgrade finish` could not check a large world's scripts | Fixed |
 | [10700](10700-a-paused-reach-keeps-an-old-offer.md) | A handler with a reach kept an offer or a time from before an earlier handler | Fixed |
-| [10701](10701-a-reach-chases-a-changing-price.md) | A trade after a write waits while the field in its terms keeps changing | Open |
+| [10701](10701-a-reach-chases-a-changing-price.md) | A trade after a write waits while the field in its terms keeps changing | Fixed |
+| [10702](10702-a-short-pot-ends-a-paid-handler.md) | Trades that lacked items together ended their handler | Fixed |
+| [11000](11000-a-wrong-walk-ends-a-paid-handler.md) | Ordinary Luau ended with `conflict` after it had paid | Fixed |
+| [11001](11001-a-send-passes-its-own-cause.md) | A send passed the handler that had caused it, and was overwritten | Fixed |
+| [11002](11002-a-look-at-a-sum-sees-half-a-handler.md) | A look at a sum saw half of a later handler | Fixed |
+| [11003](11003-timers-fire-against-their-handlers-order.md) | Timers fired against their handlers' order | Fixed |
+| [11004](11004-an-offer-passes-a-paused-turn.md) | A bid passed a turn that had found no bid | Fixed |
+| [11005](11005-a-deploy-ends-paid-callers.md) | A deploy to a callee ended its paid callers | Partly fixed |
+| [11006](11006-guilds-lose-a-paid-gift.md) | Two guilds that paid each other lost half of their gifts | Fixed |
+| [11007](11007-a-raffle-hangs-the-nodes.md) | A legal handler hung or killed nodes, in the walk of reaches | Fixed |
+| [11008](11008-a-delete-ends-a-bystander.md) | A delete ended other paid handlers than the runaway | Fixed |
 | [10800](10800-a-final-timeout-is-resent-for-ever.md) | The advice for a timeout that its key keeps was to resend it, which looped for ever | Fixed |
 | [10200](10200-a-shift-by-two-to-the-31.md) | A shift by 2^31 bits left its value as it was | Fixed |
