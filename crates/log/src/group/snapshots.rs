@@ -33,6 +33,12 @@ pub fn tail_bytes(snapshot_after_bytes: u64) -> u64 {
     TAIL_BYTES_MAX.min(snapshot_after_bytes / 4)
 }
 
+#[derive(Clone, Copy)]
+pub struct Kept {
+    pub used: usize,
+    pub spare: usize,
+}
+
 #[derive(Default)]
 pub struct Transfers {
     no_copies_before: Micros,
@@ -98,6 +104,27 @@ impl Group {
         }
         self.raft.mut_store().trim(needed_after, tail_bytes);
         self.raft.mut_store().trim(applied, limit);
+    }
+
+    /// The size of the delivered entries that it keeps in memory: those that a member or a load is about to use, and the others.
+    pub fn kept_bytes(&self, cx: &Context) -> Kept {
+        let (store, applied) = (self.raft.store(), self.applied());
+        let peers = self.owner.iter().flat_map(|owner| &owner.peers);
+        let users = peers.filter(|peer| peer.is_rebuilding || (peer.is_live(cx) && peer.holds >= store.base_index()));
+        let used_after = users.map(|peer| peer.holds).chain(self.standby_index).fold(applied, u64::min);
+        let (from_used, undelivered) = (store.bytes_after(used_after), store.bytes_after(applied));
+        Kept { used: (from_used - undelivered) as usize, spare: (store.bytes() - from_used) as usize }
+    }
+
+    pub fn stored_bytes(&self) -> u64 {
+        self.raft.store().bytes()
+    }
+
+    /// Forgets the oldest delivered entries. A member that turns out to need them gets a snapshot.
+    pub fn keep_at_most(&mut self, bytes: usize) {
+        let applied = self.applied();
+        let undelivered = self.raft.store().bytes_after(applied);
+        self.raft.mut_store().trim(applied, undelivered + bytes as u64);
     }
 
     /// Finds followers that need entries which are no longer in memory.

@@ -71,6 +71,10 @@ impl Store {
         self.bytes
     }
 
+    pub fn bytes_after(&self, index: u64) -> u64 {
+        self.after(index.clamp(self.base.index, self.last())).map(cost).sum()
+    }
+
     pub fn mean_entry_bytes(&self) -> u64 {
         self.bytes / self.entries.len().max(1) as u64
     }

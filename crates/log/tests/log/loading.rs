@@ -142,3 +142,34 @@ fn loads_go_one_at_a_time_until_a_takeover_needs_them() {
         assert_eq!(urgencies(&mut sim), [true; 3]);
     }
 }
+
+/// Bug 11106.
+#[test]
+fn a_fork_that_cannot_be_built_is_sent_and_holds_up_no_other_snapshot() {
+    let setup = Setup { nodes: 4, round_trip: 40 * MS, snapshot_bytes: 2 << 20, ..Setup::default() };
+    let mut sim = Sim::settled(1, Setup { snapshot_after_bytes: 1 << 20, ..setup });
+    let name = file(&mut sim, 1, ".snapshot");
+    sim.node(1).disk.edit(&name, |bytes| bytes[1_000] ^= 1);
+    sim.process(0).propose(0, vec![SPLIT, 8]);
+    sim.run_for(10 * SECOND);
+    assert!(sim.node(1).notes[0].starts_with("cannot save a snapshot of shard 8"));
+    assert!(sim.stored_count(1, 8) > 0 && sim.process(1).log.is_disk_working());
+}
+
+/// Bug 11100.
+#[test]
+fn all_backlogs_for_a_dead_member_share_one_bound_and_it_comes_back() {
+    const BOUND: u64 = 1 << 20;
+    let setup = Setup { nodes: 4, shards: 12, entry_bytes: 4_000, proposal_gap: 20 * MS, ..Setup::default() };
+    let mut sim = Sim::settled(1, Setup { snapshot_after_bytes: 8 << 20, ..setup });
+    (0..4).for_each(|id| sim.process(id).log.keep_entries_within(BOUND));
+    sim.kill(3);
+    for _ in 0..50 {
+        sim.run_for(100 * MS);
+        // The groups take a tick's entries before they are cut again.
+        (0..3).for_each(|id| assert!(sim.process(id).log.entry_bytes() < BOUND + BOUND / 4));
+    }
+    sim.start(3);
+    sim.settle();
+    assert!(sim.check_copies());
+}
