@@ -82,6 +82,7 @@ One page for each design decision: the problem, the options with their numbers, 
 - [Avatars in the memory budgets](avatars-in-budgets.md)
 - [The directory](directory.md), and [maps as changes](map-changes.md)
 - [Placing shards by cost](placement.md)
+- [One budget of memory for a node](one-budget.md)
 - [Where a failover's time goes](failover-phases.md)
 - [Slow machines](slow-machines.md), [hosts that withhold cores](slow-hosts.md), and [machines that return](returning-machine.md)
 

@@ -641,6 +641,15 @@ Up to 94 they are the bugs of 62b93f0, ranked within their kinds. Those from 100
 | [10600](10600-a-cursor-covers-a-lost-delete.md) | A stream's cursor covered an object that it had never shown | Fixed |
 | [10601](10601-a-follower-keeps-an-old-count.md) | A follower kept an old count of items after an upgrade's finish | Fixed |
 | [10502](10502-a-large-world-cannot-finish-its-upgrade.md) | `upgrade finish` could not check a large world's scripts | Fixed |
+| [11100](11100-a-dead-nodes-backlog-crashes-the-others.md) | The log's backlogs for a dead node crashed the others | Fixed |
+| [11101](11101-small-nodes-overrate-their-memory.md) | A small node believed that it had 480 MiB of usable memory | Fixed |
+| [11102](11102-watches-take-four-times-their-count.md) | Watches within their quota crashed the cluster | Fixed |
+| [11103](11103-a-slow-reader-crashes-a-node.md) | A slow reader of batches or streams crashed a node | Fixed |
+| [11104](11104-one-creator-locks-out-new-players.md) | One creator filled the reserve, and no player could be made | Fixed |
+| [11106](11106-a-bad-bit-and-a-split-stop-all-snapshots.md) | A bad bit and a split stopped all of a node's snapshots | Fixed |
+| [11107](11107-one-creator-stops-all-deploys.md) | One creator's deploys kept everyone else from the compiler | Fixed |
+| [11108](11108-a-late-deploy-undoes-a-rollback.md) | A deploy applied after its deadline, and undid a rollback | Fixed |
+| [11109](11109-an-old-script-holds-the-core.md) | An old script held the core for a second at each load | Fixed |
 | [10700](10700-a-paused-reach-keeps-an-old-offer.md) | A handler with a reach kept an offer or a time from before an earlier handler | Fixed |
 | [10701](10701-a-reach-chases-a-changing-price.md) | A trade after a write waits while the field in its terms keeps changing | Fixed |
 | [10702](10702-a-short-pot-ends-a-paid-handler.md) | Trades that lacked items together ended their handler | Fixed |

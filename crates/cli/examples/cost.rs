@@ -13,6 +13,9 @@ use lanternfall_sim::cluster::{Cluster, Setup};
 use std::path::Path;
 use std::sync::Arc;
 
+#[expect(dead_code, reason = "no budget follows the count here")]
+#[path = "../src/memory/counted.rs"]
+mod counted;
 #[path = "../src/memory/recent_first.rs"]
 mod recent_first;
 

@@ -1,7 +1,9 @@
 //! The program's allocator.
 
+mod counted;
 mod recent_first;
 
+pub use counted::heap_bytes;
 pub use recent_first::keep_freed_blocks;
 
 use recent_first::RecentFirst;

@@ -5,21 +5,24 @@
 
 use crate::caller::{Caller, unexpected};
 use crate::failure::{Answer, Refusal};
-use crate::{keys, objects};
+use crate::{keys, objects, unread};
 use axum::body::{Body, Bytes};
 use axum::http::header;
 use axum::response::IntoResponse;
 use futures_util::stream::FuturesUnordered;
-use futures_util::{FutureExt, StreamExt, stream};
+use futures_util::{FutureExt, Stream, StreamExt, stream};
 use lanternfall_api::objects::Bound;
 use lanternfall_api::{Method, Order, Parts, Repetition, Uri, check_timeout_ms, parse_object, routes};
 use lanternfall_api::{status_of, unused, without_bom};
+use lanternfall_client::UnreadShare;
 use lanternfall_model::protocol::{Key, Op};
 use lanternfall_model::{Code, Error, Map, Name, Role};
 use serde::{Deserialize, Serialize};
 use serde_json::value::{RawValue, to_raw_value};
 use std::convert::Infallible;
+use std::sync::Arc;
 use std::time::Instant;
+use tokio::sync::mpsc;
 use tokio::task::unconstrained;
 
 const LINES: usize = 1_000;
@@ -166,6 +169,45 @@ fn write_line(caller: &Caller, began: Instant, (line, (outcome, key)): (usize, E
     into.push(b'\n');
 }
 
+/// Takes each outcome as it comes, however slow the reader is, so that all that waits for the reader is counted.
+struct Writer {
+    caller: Caller,
+    began: Instant,
+    /// The numbers of the lines that may change something, in order.
+    changes: Vec<usize>,
+    share: Arc<UnreadShare>,
+}
+
+impl Writer {
+    async fn relay(
+        &self,
+        mut endings: impl Stream<Item = (usize, Ending)> + Unpin,
+        chunks: &mpsc::UnboundedSender<Bytes>,
+    ) {
+        while let Some(first) = endings.next().await {
+            let mut chunk = Vec::new();
+            self.write(first, &mut chunk);
+            while chunk.len() < CHUNK_BYTES
+                && let Some(Some(ending)) = endings.next().now_or_never()
+            {
+                self.write(ending, &mut chunk);
+            }
+            chunk.shrink_to_fit();
+            _ = chunks.send(unread::counted(&self.share, chunk.into()));
+            // The connection must get its turn to send that, or a quick reader would seem slow.
+            tokio::task::yield_now().await;
+        }
+    }
+
+    fn write(&self, (line, (mut outcome, key)): (usize, Ending), into: &mut Vec<u8>) {
+        let bytes = outcome.as_ref().map_or(0, |body| body.get().len());
+        if bytes > unread::SMALL_BYTES && !self.share.has_room(bytes) {
+            outcome = Err(unread::no_room(self.changes.binary_search(&line).is_ok()));
+        }
+        write_line(&self.caller, self.began, (line, (outcome, key)), into);
+    }
+}
+
 pub async fn take(caller: Caller, body: Body) -> Answer {
     if caller.key.is_some() {
         Err(Code::Invalid.because("a batch takes no Idempotency-Key; give each line its own `key`"))?;
@@ -176,7 +218,7 @@ pub async fn take(caller: Caller, body: Body) -> Answer {
     if lines.len() > LINES {
         Err(Code::Limit.because(format!("a batch may have {LINES} calls")))?;
     }
-    // A short line can draw a large answer, which waits here for its reader.
+    let share = caller.gateway.unread.admit(&caller.holder)?;
     let place =
         (caller.holder.role == Role::Creator).then(|| caller.gateway.batches.enter(&caller.holder, lines.len()));
     let place = place.transpose().map_err(|full| full.reworded("too many calls are open on this node"))?;
@@ -188,6 +230,9 @@ pub async fn take(caller: Caller, body: Body) -> Answer {
     let mut calls: Vec<_> = lines.iter().map(read).collect::<Result<_, _>>()?;
     keep_places(&mut calls);
 
+    let is_change = |call: &Call| matches!(call.work, Work::Order(Order { repetition: Repetition::Keyed, .. }));
+    let changes = lines.iter().zip(&calls).filter(|(_, call)| call.as_ref().is_ok_and(is_change));
+    let changes = Vec::from_iter(changes.map(|((line, _), _)| *line));
     let (mut ended, open) = (Vec::new(), FuturesUnordered::new());
     for (&(line, _), call) in lines.iter().zip(calls) {
         // Second tries leave as the calls are woken. Tokio's budget would put some off, and wake those in reverse.
@@ -199,16 +244,17 @@ pub async fn take(caller: Caller, body: Body) -> Answer {
             Err(error) => ended.push((line, (Err(error), None))),
         }
     }
-    let chunks = stream::unfold((stream::iter(ended).chain(open), caller, place), move |mut state| async move {
-        let (endings, caller, _) = &mut state;
-        let mut chunk = Vec::new();
-        write_line(caller, began, endings.next().await?, &mut chunk);
-        while chunk.len() < CHUNK_BYTES
-            && let Some(Some(ending)) = endings.next().now_or_never()
-        {
-            write_line(caller, began, ending, &mut chunk);
+    let (sender, mut receiver) = mpsc::unbounded_channel();
+    let writer = Writer { caller, began, changes, share };
+    tokio::spawn(async move {
+        tokio::select! {
+            () = writer.relay(stream::iter(ended).chain(open), &sender) => {}
+            () = sender.closed() => {}
         }
-        Some((Ok::<_, Infallible>(Bytes::from(chunk)), state))
+    });
+    let chunks = stream::poll_fn(move |context| {
+        let _kept_until_read = &place;
+        receiver.poll_recv(context).map(|chunk| chunk.map(Ok::<_, Infallible>))
     });
     Ok(([(header::CONTENT_TYPE, "application/jsonl")], crate::streams::UNBUFFERED, Body::from_stream(chunks))
         .into_response())

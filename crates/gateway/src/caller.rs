@@ -191,6 +191,11 @@ impl Caller {
         self.gateway.sessions.shared(self.holder.role)
     }
 
+    /// For a new stream, whose unread updates count towards its holder's.
+    pub fn client_for_stream(&self) -> Result<Client, Error> {
+        Ok(self.client().with_share(self.gateway.unread.admit(&self.holder)?))
+    }
+
     /// Counts a large body for the shard that its request will wait for.
     fn count_body(&self, object: &str) -> Result<(), Error> {
         self.upload.get().map_or(Ok(()), |upload| upload.wait_for(self.client().map().shard_of(object).id))

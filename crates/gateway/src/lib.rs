@@ -38,6 +38,7 @@ mod streams;
 mod switch;
 mod tokens;
 mod trace_ring;
+mod unread;
 mod unused;
 mod upgrade;
 mod uploads;
@@ -89,6 +90,8 @@ pub struct Config {
     pub recordings: Arc<Recordings>,
     /// How many the limit on open files leaves room for.
     pub connections: usize,
+    /// What answers and events may take while they wait for their readers.
+    pub unread_bytes: usize,
     /// Makes the API HTTPS. It must not demand a client certificate.
     pub tls: Option<Arc<rustls::ServerConfig>>,
     /// Addresses to dial in place of those in the map.
@@ -113,6 +116,7 @@ struct Gateway {
     /// Counts the open calls of creators' batches, as `streams` counts what they watch.
     batches: streams::Streams,
     uploads: uploads::Uploads,
+    unread: unread::Unread,
 }
 
 type Shared = axum::extract::State<Arc<Gateway>>;
@@ -157,6 +161,7 @@ pub async fn serve(listener: std::net::TcpListener, config: Config, inquiries: R
         streams: Default::default(),
         batches: Default::default(),
         uploads: Default::default(),
+        unread: unread::Unread::of(config.unread_bytes),
         config,
         sessions,
     };

@@ -2,14 +2,15 @@
 
 use crate::caller::{Caller, identify_by_old_list};
 use crate::failure::{Answer, Failure};
+use crate::unread::Unread;
 use crate::{
-    Gateway, bulk, cluster, creators, failed, founding, frames, keys, logs, lost, metrics, objects, register, scripts,
-    unused, watch,
+    Gateway, Grant, bulk, cluster, creators, failed, founding, frames, keys, logs, lost, metrics, objects, register,
+    scripts, unused, watch,
 };
 use axum::Router;
 use axum::body::Body;
 use axum::extract::{Path, Request};
-use axum::http::{HeaderName, HeaderValue, Method, StatusCode, header};
+use axum::http::{HeaderMap, HeaderName, HeaderValue, Method, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{delete, get, on, post, put};
 use hyper::{body::Incoming, service::Service};
@@ -121,6 +122,7 @@ impl Api {
     pub async fn answer(&self, request: Request<Incoming>) -> Response {
         let (started, method, path) = (Instant::now(), request.method(), request.uri().path());
         let key = request.headers().get(keys::HEADER).cloned();
+        let (token, is_read) = (request.headers().get(header::AUTHORIZATION).cloned(), method == Method::GET);
         let is_from_page = request.headers().contains_key(header::ORIGIN) && path.starts_with("/v1/");
         let is_timed = path.starts_with("/v1/objects/") || path == "/v1/transfers" || path == "/v1/things";
         // A connection's own memory has left the caches since its last request. A new box reuses what another has just freed.
@@ -129,6 +131,14 @@ impl Api {
             None if is_from_page && method == Method::OPTIONS => (StatusCode::NO_CONTENT, PREFLIGHT).into_response(),
             None => Box::pin(self.route(request)).await,
         };
+        if Unread::is_large(&response) {
+            let headers = HeaderMap::from_iter(token.map(|token| (header::AUTHORIZATION, token)));
+            if let Ok((holder, id)) = identify_by_old_list(&headers, &self.gateway)
+                && let Ok(Grant { holder, .. }) = Grant::new(holder, id)
+            {
+                response = Box::pin(self.gateway.unread.keep(&holder, !is_read, response)).await;
+            }
+        }
         response.extensions().get().into_iter().for_each(|code| self.gateway.errors.note(*code));
         if matches!(response.status(), StatusCode::TOO_MANY_REQUESTS | StatusCode::SERVICE_UNAVAILABLE) {
             response.headers_mut().insert(header::RETRY_AFTER, HeaderValue::from_static("1"));

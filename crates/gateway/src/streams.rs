@@ -4,6 +4,7 @@
 //! creator's streams share a budget of bytes. Waiting for it loses no state, since only the newest view is kept.
 
 use crate::caller::Caller;
+use crate::unread::counted;
 use axum::body::{Body, Bytes};
 use axum::http::header;
 use axum::response::{IntoResponse, Response};
@@ -13,7 +14,7 @@ use lanternfall_model::{Code, Error, Map, Name, Principal, Role};
 use serde::Serialize;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::{convert::Infallible, time::Duration};
-use tokio::time::{Instant, sleep_until, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 /// What one creator's open streams on one node may follow in all, and what all holders' may.
 const OBJECTS_PER_CREATOR: usize = 5_000;
@@ -27,6 +28,8 @@ const LARGE_VIEW_BYTES: usize = 512;
 const RENDERED_BYTES: usize = 16 << 20;
 /// Lets both ends notice soon that the other has gone.
 const KEEP_ALIVE: Duration = Duration::from_secs(1);
+/// How often a stream looks for room while its holder has too much unread.
+const ROOM_POLL: Duration = Duration::from_millis(100);
 /// Without this header, nginx holds an answer back until it has filled a buffer.
 pub const UNBUFFERED: [(&str, &str); 1] = [("x-accel-buffering", "no")];
 
@@ -127,19 +130,24 @@ pub fn event(name: &str, data: &impl Serialize) -> Bytes {
 pub fn respond(caller: &Caller, place: Place, events: impl Stream<Item = Bytes> + Send + 'static) -> Response {
     let (gateway, bearer) = (caller.gateway.clone(), caller.bearer);
     let is_sound = move || gateway.config.tokens.check_bearer(bearer).is_ok();
-    let events = stream::unfold((Box::pin(events), place, None), async |(mut events, place, resume_at)| {
-        let next = async {
-            if let Some(at) = resume_at {
-                sleep_until(at).await;
-            }
-            events.next().await
-        };
-        let (text, resume_at) = match timeout(KEEP_ALIVE, next).await {
-            Ok(text) => text.map(|text| (text.clone(), place.charge(text.len())))?,
-            Err(_) => (Bytes::from_static(b":\n\n"), resume_at),
-        };
-        Some((text, (events, place, resume_at)))
-    });
+    let share = caller.gateway.unread.share_of(&caller.holder);
+    let events =
+        stream::unfold((Box::pin(events), place, share, None), async |(mut events, place, share, resume_at)| {
+            let next = async {
+                if let Some(at) = resume_at {
+                    sleep_until(at).await;
+                }
+                while !share.has_room(0) {
+                    sleep(ROOM_POLL).await;
+                }
+                events.next().await
+            };
+            let (text, resume_at) = match timeout(KEEP_ALIVE, next).await {
+                Ok(text) => text.map(|text| (counted(&share, text.clone()), place.charge(text.len())))?,
+                Err(_) => (Bytes::from_static(b":\n\n"), resume_at),
+            };
+            Some((text, (events, place, share, resume_at)))
+        });
     let body =
         caller.gateway.reach.guard(events).take_while(move |_| std::future::ready(is_sound())).map(Ok::<_, Infallible>);
     let headers = [(header::CONTENT_TYPE, "text/event-stream"), (header::CACHE_CONTROL, "no-cache")];

@@ -64,14 +64,14 @@ pub struct Views {
 
 impl Views {
     /// `is_resumed` says that the caller had an earlier stream, and so may have missed emits.
-    pub fn follow(caller: Arc<Caller>, ids: &[Name], is_resumed: bool) -> Views {
-        let following = caller.client().follow(&ids[0]);
+    pub fn follow(caller: Arc<Caller>, ids: &[Name], is_resumed: bool) -> Result<Views, Error> {
+        let following = caller.client_for_stream()?.follow(&ids[0]);
         ids.iter().for_each(|id| following.add(id));
         let missed = |id: &Name| is_resumed.then(|| Update::Missed { id: id.clone() });
         let check = |id| Check { emits: Vec::from_iter(missed(id)), ..Check::default() };
         let objects = ids.iter().map(|id| (id.clone(), Watched { shown: None, check: Some(check(id)) }));
         let (reads, ready, errors) = Default::default();
-        Views {
+        Ok(Views {
             caller,
             following,
             objects: objects.collect(),
@@ -81,7 +81,7 @@ impl Views {
             is_resumed,
             ready,
             errors,
-        }
+        })
     }
 
     pub async fn next(&mut self) -> Result<Update, Error> {

@@ -54,7 +54,7 @@ fn start(caller: &Arc<Caller>, ids: &[Name], headers: &HeaderMap) -> Result<(Pla
     check_watch(&caller.holder, ids)?;
     caller.gateway.reach.check()?;
     let place = caller.gateway.streams.enter(&caller.holder, ids.len())?;
-    Ok((place, Views::follow(caller.clone(), ids, headers.contains_key("last-event-id"))))
+    Ok((place, Views::follow(caller.clone(), ids, headers.contains_key("last-event-id"))?))
 }
 
 fn respond_with_views(caller: &Caller, (place, views): (Place, Views), form: Form) -> Response {
@@ -102,7 +102,8 @@ pub async fn region(caller: Caller, Path(region): Path<Name>, Query(form): Query
     caller.gateway.reach.check()?;
     let place = caller.gateway.streams.enter(&caller.holder, REGION_OBJECTS)?;
     let last_event = headers.get("last-event-id").and_then(|id| id.to_str().ok());
-    let mut updates = form.follow_region(caller.client(), region, Some(caller.holder.clone()), last_event)?;
+    let mut updates =
+        form.follow_region(&caller.client_for_stream()?, region, Some(caller.holder.clone()), last_event)?;
     // A refusal is the first news, and should be the answer's status.
     let first = tokio::time::timeout(caller.timeout(), updates.next_news()).await;
     let first = first.map_err(|_| Code::Refused.because(format!("the owner of {region} could not be reached")))??;

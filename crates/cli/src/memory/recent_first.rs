@@ -6,7 +6,7 @@
 
 #![allow(unsafe_code)]
 
-use mimalloc::MiMalloc;
+use super::counted::Counted;
 use std::alloc::{GlobalAlloc, Layout};
 use std::cell::Cell;
 use std::ptr;
@@ -95,14 +95,14 @@ unsafe impl GlobalAlloc for RecentFirst {
         #[cold]
         #[inline(never)]
         unsafe fn fresh(layout: Layout) -> *mut u8 {
-            unsafe { MiMalloc.alloc(Class::of(layout).map_or(layout, Class::layout)) }
+            unsafe { Counted.alloc(Class::of(layout).map_or(layout, Class::layout)) }
         }
         Class::of(layout).and_then(Stack::of).and_then(Stack::pop).unwrap_or_else(|| unsafe { fresh(layout) })
     }
 
     #[inline]
     unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
-        unsafe { MiMalloc.alloc_zeroed(Class::of(layout).map_or(layout, Class::layout)) }
+        unsafe { Counted.alloc_zeroed(Class::of(layout).map_or(layout, Class::layout)) }
     }
 
     #[inline]
@@ -110,7 +110,7 @@ unsafe impl GlobalAlloc for RecentFirst {
         let class = Class::of(layout);
         match class.and_then(|class| Stack::of(class).filter(|stack| stack.has_room(class))) {
             Some(stack) => stack.push(block),
-            None => unsafe { MiMalloc.dealloc(block, class.map_or(layout, Class::layout)) },
+            None => unsafe { Counted.dealloc(block, class.map_or(layout, Class::layout)) },
         }
     }
 
@@ -119,7 +119,7 @@ unsafe impl GlobalAlloc for RecentFirst {
         // SAFETY: the caller promises that the size is valid for this alignment.
         let resized = unsafe { Layout::from_size_align_unchecked(size, layout.align()) };
         match (Class::of(layout), Class::of(resized)) {
-            (None, None) => unsafe { MiMalloc.realloc(block, layout, size) },
+            (None, None) => unsafe { Counted.realloc(block, layout, size) },
             (old, new) if old == new => block,
             _ => unsafe {
                 let moved = self.alloc(resized);

@@ -70,6 +70,7 @@ pub fn run(args: Args) -> Result<()> {
         dir: args.dir.clone(),
         switch: process.switch(&place.host, place.port, &founding.security, &tuning.switch)?,
         on_http_thread: crate::memory::keep_freed_blocks,
+        heap_bytes: crate::memory::heap_bytes,
         runs_switch: is_alone && !args.attach,
         http: process.listen_for(&place.host, place.http_port, args.http)?,
         snapshot_after_bytes: u64::from(tuning.snapshot_kib.unwrap_or(SNAPSHOT_KIB)) << 10,

@@ -32,6 +32,7 @@ mod input;
 mod inventories;
 mod keys;
 mod library;
+mod memory;
 mod mending;
 mod messages;
 mod metrics;

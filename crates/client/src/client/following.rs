@@ -2,6 +2,7 @@
 
 use super::Client;
 use super::driver::Command;
+use super::unread::UnreadBytes;
 use crate::Session;
 use lanternfall_model::protocol::ObjectView;
 use lanternfall_model::{Error, Map, Micros, Name, Packed, Set};
@@ -38,7 +39,7 @@ struct Unread {
     views: Map<Name, u64>,
     /// The objects whose last unread update is `Missed`.
     missed: Set<Name>,
-    emit_bytes: usize,
+    emit_bytes: UnreadBytes,
 }
 
 fn emit_weight(data: &Packed) -> usize {
@@ -46,16 +47,20 @@ fn emit_weight(data: &Packed) -> usize {
 }
 
 impl Unread {
+    fn has_room(&self, bytes: usize) -> bool {
+        self.emit_bytes.get() + bytes <= EMIT_BYTES && self.emit_bytes.has_room(bytes)
+    }
+
     fn push(&mut self, update: Result<Update, Error>) {
         self.arrivals += 1;
         let mut place = self.arrivals;
         match &update {
             // A newer view takes the older one's place in line, so that a busy object is not put off for ever.
             Ok(Update::View { id, .. }) => place = *self.views.entry(id.clone()).or_insert(place),
-            Ok(Update::Emit { id, data, .. }) if self.emit_bytes + emit_weight(data) > EMIT_BYTES => {
+            Ok(Update::Emit { id, data, .. }) if !self.has_room(emit_weight(data)) => {
                 return self.push(Ok(Update::Missed { id: id.clone() }));
             }
-            Ok(Update::Emit { data, .. }) => self.emit_bytes += emit_weight(data),
+            Ok(Update::Emit { data, .. }) => self.emit_bytes.add(emit_weight(data)),
             Ok(Update::Missed { id }) if !self.missed.insert(id.clone()) => return,
             _ => {}
         }
@@ -71,7 +76,7 @@ impl Unread {
         let (_, update) = self.updates.pop_first()?;
         match &update {
             Ok(Update::View { id, .. }) => _ = self.views.remove(id),
-            Ok(Update::Emit { data, .. }) => self.emit_bytes -= emit_weight(data),
+            Ok(Update::Emit { data, .. }) => self.emit_bytes.remove(emit_weight(data)),
             Ok(Update::Missed { id }) => _ = self.missed.remove(id),
             Err(_) => {}
         }
@@ -105,7 +110,8 @@ pub struct Following {
 
 impl Following {
     pub(super) fn new(client: Client) -> Following {
-        Following { client, feed: Arc::default(), ids: Mutex::default() }
+        let unread = Unread { emit_bytes: UnreadBytes::within(client.unread.clone()), ..Unread::default() };
+        Following { client, feed: Arc::new(Feed { unread: unread.into(), ..Feed::default() }), ids: Mutex::default() }
     }
 
     /// Does nothing if the object is followed already. One that was refused is tried again.
@@ -251,6 +257,6 @@ mod tests {
         let [first, emits @ .., last] = &read[..] else { panic!("too few updates") };
         assert_eq!((first, last), (&view(10_000), &Update::Missed { id: "a".into() }));
         assert!(emits.len() > 1_000 && emits.len() < 5_000 && emits.iter().all(|update| *update == emit));
-        assert_eq!(unread.emit_bytes, 0);
+        assert_eq!(unread.emit_bytes.get(), 0);
     }
 }

@@ -5,6 +5,7 @@
 
 use super::Client;
 use super::driver::Command;
+use super::unread::UnreadBytes;
 use crate::session::{Progress, RegionUpdate};
 use lanternfall_model::streams::Cursor;
 use lanternfall_model::{Error, Principal};
@@ -17,6 +18,8 @@ use tokio::sync::Notify;
 /// it pauses must fit, however tiny its objects.
 const UNREAD_BYTES: usize = 8 << 20;
 const BEHIND_BYTES: usize = 1 << 20;
+/// What a stream may have unread, however full its share is.
+const ASSURED_BYTES: usize = 32 << 10;
 
 static LAST_TAG: AtomicU64 = AtomicU64::new(0);
 
@@ -45,7 +48,7 @@ struct Unread {
     updates: VecDeque<RegionNews>,
     /// One for each `Spawn` among them.
     lives: VecDeque<u32>,
-    bytes: usize,
+    bytes: UnreadBytes,
     lag: Lag,
     /// How many of the updates the reader must take to have caught up.
     backlog: usize,
@@ -83,12 +86,14 @@ impl Inbox {
         let mut unread = self.unread();
         let most =
             if matches!(update, RegionNews::Update(RegionUpdate::Emit(_))) { UNREAD_BYTES } else { 2 * UNREAD_BYTES };
-        unread.bytes += weight(&update);
+        let has_room = unread.bytes.has_room(weight(&update));
+        unread.bytes.add(weight(&update));
         unread.updates.push_back(update);
         self.arrived.notify_one();
         unread.lag = match unread.lag {
-            Lag::None if unread.bytes > BEHIND_BYTES => Lag::Behind,
-            Lag::Behind if unread.bytes > most => Lag::Far,
+            Lag::None | Lag::Behind if !has_room && unread.bytes.get() > ASSURED_BYTES => Lag::Far,
+            Lag::None if unread.bytes.get() > BEHIND_BYTES => Lag::Behind,
+            Lag::Behind if unread.bytes.get() > most => Lag::Far,
             _ => return None,
         };
         unread.backlog = if unread.lag == Lag::Far { usize::MAX } else { unread.updates.len() };
@@ -150,7 +155,7 @@ impl RegionStream {
     fn try_next_news(&mut self) -> Option<Result<RegionNews, Error>> {
         let mut unread = self.inbox.unread();
         let Some(update) = unread.updates.pop_front() else { return unread.end.clone().map(Err) };
-        unread.bytes -= weight(&update);
+        unread.bytes.remove(weight(&update));
         self.life = unread.lives.pop_front_if(|_| matches!(update, RegionNews::Update(RegionUpdate::Spawn(_))));
         unread.backlog = unread.backlog.saturating_sub(1);
         if unread.lag > Lag::None && (unread.backlog == 0 || unread.updates.is_empty()) {
@@ -188,7 +193,9 @@ impl Client {
     }
 
     fn start_stream(&self, region: &str, holder: Option<Principal>, start: Start) -> RegionStream {
-        let (tag, inbox) = (LAST_TAG.fetch_add(1, Relaxed), Arc::<Inbox>::default());
+        let unread = Unread { bytes: UnreadBytes::within(self.unread.clone()), ..Unread::default() };
+        let (tag, inbox) =
+            (LAST_TAG.fetch_add(1, Relaxed), Arc::new(Inbox { unread: unread.into(), ..Inbox::default() }));
         self.shared.post(Command::FollowRegion(tag, region.into(), holder, start, inbox.clone()));
         RegionStream { client: self.clone(), tag, inbox, life: None }
     }

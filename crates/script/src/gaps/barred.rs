@@ -4,7 +4,7 @@
 //! let others lose an update. Only a script whose tables last one turn is looked at, since every other has passed this very check.
 
 use super::{is_start, locate, parse_if_it_waits, review};
-use crate::Finding;
+use crate::{Finding, Script};
 use lanternfall_model::{Map, Name};
 
 /// The first reason of each handler that has one.
@@ -16,8 +16,13 @@ pub struct Barred {
 }
 
 impl Barred {
+    /// It takes as long as a deploy's check, which may be seconds. So a node calls it away from its core, and tells its engine.
+    pub fn of(script: &Script) -> Barred {
+        str::from_utf8(&script.unfolded().source).map(|bundle| Barred::find(bundle).0).unwrap_or_default()
+    }
+
     /// Also returns the steps of the walks.
-    pub fn find(bundle: &str) -> (Barred, usize) {
+    pub(super) fn find(bundle: &str) -> (Barred, usize) {
         let Some(files) = parse_if_it_waits(bundle) else { return Default::default() };
         let (mut barred, review) = (Barred::default(), review(&files));
         for (handler, findings) in review.by_handler {
@@ -30,7 +35,7 @@ impl Barred {
         (barred, review.steps)
     }
 
-    pub fn reason(&self, handler: &str) -> Option<&Finding> {
+    pub(super) fn reason(&self, handler: &str) -> Option<&Finding> {
         self.named.get(handler).unwrap_or(&self.others).as_ref().filter(|_| !is_start(handler))
     }
 }

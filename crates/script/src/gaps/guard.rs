@@ -21,6 +21,7 @@ use crate::value::{self, look_alike};
 use bytes::Bytes;
 use lanternfall_model::{Code, Error, Map, Name, Packed, Value, handler_of};
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 /// In the engine's units, of a step of the walk and of a byte that is parsed.
 const STEP_COST: usize = 100;
@@ -126,14 +127,15 @@ pub struct Guards {
     source: Bytes,
     may_have_gaps: Option<bool>,
     by_handler: Map<(Name, Waits), Guarded>,
-    barred: Option<Box<Barred>>,
+    /// It is found at the first need, unless the engine has been told.
+    pub barred: Option<Arc<Barred>>,
     /// Of the walks that no turn has reported yet. A rival's change is not the handler's fault, so its budget does not pay.
     pub unreported_cost: u64,
 }
 
 impl Guards {
-    pub fn new(source: Bytes) -> Guards {
-        Guards { source, may_have_gaps: None, by_handler: Map::default(), barred: None, unreported_cost: 0 }
+    pub fn new(source: Bytes, barred: Option<Arc<Barred>>) -> Guards {
+        Guards { source, may_have_gaps: None, by_handler: Map::default(), barred, unreported_cost: 0 }
     }
 
     fn barred(&mut self) -> &Barred {
@@ -141,7 +143,7 @@ impl Guards {
             let source = text_of(&self.source);
             let (barred, steps) = str::from_utf8(&source).map(Barred::find).unwrap_or_default();
             self.unreported_cost += (STEP_COST * steps + BYTE_COST * source.len()) as u64;
-            Box::new(barred)
+            Arc::new(barred)
         })
     }
 

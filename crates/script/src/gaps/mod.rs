@@ -40,7 +40,7 @@ mod shifts;
 mod values;
 mod walk;
 
-pub use barred::barred_handlers;
+pub use barred::{Barred, barred_handlers};
 pub use changes::Deed;
 pub use guard::{Change, Guards, Part, lost_update};
 pub use premises::Unfounded;

@@ -75,6 +75,8 @@ pub struct Setup {
     pub clocks_count_pauses: bool,
     /// The usual time of a disk job.
     pub disk_delay: Micros,
+    /// How long a node's compiler takes for each script, one after another. With none, it takes a few milliseconds for all at once.
+    pub compile_time: Option<Micros>,
     /// The longest that input waits for a step. Input that arrives meanwhile shares the step.
     pub step_delay: Micros,
     /// The least time between two steps of a node, as on a slow core.
@@ -146,6 +148,7 @@ impl Setup {
             has_stopwatch: false,
             has_generation_counter: false,
             clocks_count_pauses: false,
+            compile_time: None,
             disk_delay: 300,
             step_delay: 50,
             step_gap: 20,

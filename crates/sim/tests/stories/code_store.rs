@@ -463,3 +463,28 @@ fn deploys_reach_every_object_through_splits_moves_and_bad_disks() {
         }
     }
 }
+
+/// Bug 11109.
+#[test]
+fn an_old_scripts_barred_handlers_are_found_away_from_the_core() {
+    let tests = String::from_iter((0..40).map(|it| format!("if done.a{it} then total += {it} end\n")));
+    let quests = String::from_iter(
+        (0..100).map(|it| format!("function quests.q{it}(self) world.sleep(1) return score(self) end\n")),
+    );
+    let source = format!(
+        "local quests = {{}} local function score(self) local done, total = self.state, 0 {tests} return total end {quests}
+        function quests.wrong(self) local n = self.state.n world.sleep(1) self.state.n = n + 1 end return quests"
+    );
+    let mut cluster = Cluster::ready(Setup::new(4, 1));
+    cluster.call(&script_object_id(OPERATOR, "quests"), Op::RestoreScript { source, is_unversioned: false }).unwrap();
+    let id = cluster.id_on(1, "board");
+    cluster.create(&id, Some("quests"), json!({ "n": 1 }), &[]).unwrap();
+    for owner in [1, members(&cluster, &id)[1]] {
+        assert_eq!(cluster.event(&id, "q1", json!(null)), Ok(json!(0)));
+        let error = cluster.event(&id, "wrong", json!(null)).unwrap_err();
+        assert!(error.message.contains("The handler has done nothing"), "{error}");
+        let cpu_ns = cluster.host(owner).script_cpu_ns();
+        assert!((1..5_000_000).contains(&cpu_ns), "{cpu_ns}");
+        cluster.crash(1, Crash::PowerLoss);
+    }
+}

@@ -3,11 +3,11 @@
 use crate::returning::lines_with;
 use crate::strangers::made_by;
 use lanternfall_client::Call;
-use lanternfall_model::protocol::{Admin, Op, Outcome};
+use lanternfall_model::protocol::{Admin, Create, Op, Outcome};
 use lanternfall_model::{
-    Code, MAP_OBJECT, MS, Micros, Name, NodeId, Principal, Role, SECOND, Set, format_name, slot_of,
+    Code, MAP_OBJECT, MS, Micros, Name, NodeId, Packed, Principal, Role, SECOND, Set, format_name, slot_of,
 };
-use lanternfall_sim::cluster::{Cluster, Crash, Setup, create_op, event_op};
+use lanternfall_sim::cluster::{Cluster, Crash, Setup, event_op};
 use lanternfall_world::Resources;
 use serde_json::json;
 
@@ -101,7 +101,12 @@ fn an_even_load_that_begins_at_once_moves_nothing() {
 }
 
 fn grow(cluster: &mut Cluster, client: usize, id: Name) -> Outcome {
-    let creation = create_op(None, json!({ "text": "x".repeat(2_000) }), &[]);
+    grow_for(cluster, client, id, None)
+}
+
+fn grow_for(cluster: &mut Cluster, client: usize, id: Name, creator: Option<&str>) -> Outcome {
+    let state = Packed::from_json(&json!({ "text": "x".repeat(2_000) }));
+    let creation = Op::Create(Box::new(Create { state, creator: creator.map(Name::from), ..Create::default() }));
     let request = cluster.submit(client, Call::new(id, creation).timeout_ms(10_000));
     cluster.run_for(50 * MS);
     cluster.wait(request)
@@ -114,13 +119,12 @@ fn held(cluster: &Cluster, node: NodeId) -> u64 {
 #[test]
 fn data_in_one_shard_grows_to_a_third_of_all_memory_and_a_node_can_then_fail() {
     let mut cluster = cluster_with(4, Resources::of(MEMORY, MEMORY / 20));
-    let creator = cluster.add_client(Principal::new(Role::Creator, "ann".into()), false);
     let regions = regions_in(&cluster, 0, 400);
     let mut ids = (0..).map(|number| format_name!("{}:o{number}", regions[number % regions.len()]));
     let mut made = Vec::new();
     let error = loop {
         let id = ids.next().unwrap();
-        match grow(&mut cluster, creator, id.clone()) {
+        match grow_for(&mut cluster, 0, id.clone(), Some(["ann", "bo", "cy"][made.len() % 3])) {
             Ok(_) => made.push(id),
             Err(error) => break error,
         }

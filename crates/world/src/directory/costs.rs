@@ -7,12 +7,15 @@ use serde::{Deserialize, Serialize};
 /// An heir loads a shard of this size in the time that its election takes. It is also below a creator's quota in one shard.
 const SPLIT_BYTES: u64 = 48 << 20;
 /// Parts of a node's memory: for its own shards' data, for all that those hold, and for that with what it has inherited.
-/// The rest is for snapshots, logs, replicas and queues. journal/placement.md has the arithmetic.
+/// The rest is for buffers, entries, snapshots and the allocator's waste. journal/one-budget.md has the arithmetic.
 const DATA_PERCENT: u64 = 35;
 const OWN_PERCENT: u64 = 50;
 const CEILING_PERCENT: u64 = 67;
 /// The top of the last two, which only work under way and what passes may use.
 const RESERVE_PERCENT: u64 = 8;
+/// For all shards' buffers, such as watched replicas and frames, and for the entries that the log keeps for other members.
+const BUFFERS_PERCENT: u64 = 10;
+const ENTRIES_PERCENT: u64 = 8;
 
 /// What a node has. The director takes every node to have as much as its own.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -42,20 +45,32 @@ impl Resources {
         Resources { core: SECOND, memory_bytes, split_bytes, split_bytes_max, wait_percent: 100 }
     }
 
+    pub fn percent_of_memory(&self, percent: u64) -> u64 {
+        self.memory_bytes * percent / 100
+    }
+
     pub fn data_bytes(&self) -> u64 {
-        self.memory_bytes * DATA_PERCENT / 100
+        self.percent_of_memory(DATA_PERCENT)
     }
 
     pub fn own_bytes(&self) -> u64 {
-        self.memory_bytes * OWN_PERCENT / 100
+        self.percent_of_memory(OWN_PERCENT)
     }
 
     pub fn reserve_bytes(&self) -> u64 {
-        self.memory_bytes * RESERVE_PERCENT / 100
+        self.percent_of_memory(RESERVE_PERCENT)
     }
 
     pub fn ceiling_bytes(&self) -> u64 {
-        self.memory_bytes * CEILING_PERCENT / 100
+        self.percent_of_memory(CEILING_PERCENT)
+    }
+
+    pub fn buffers_bytes(&self) -> u64 {
+        self.percent_of_memory(BUFFERS_PERCENT)
+    }
+
+    pub fn entries_bytes(&self) -> u64 {
+        self.percent_of_memory(ENTRIES_PERCENT)
     }
 
     /// The most data that leaves an heir its whole reserve.

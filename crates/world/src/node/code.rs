@@ -1,11 +1,27 @@
-//! Connects the node's store of code to its peers and its owners.
+//! Connects the node's store of code to its peers and its owners, and the owners to the compiler.
 
 use super::Node;
 use crate::CodeMessage;
 use lanternfall_log::GroupStatus;
-use lanternfall_model::NodeId;
+use lanternfall_model::{Error, NodeId};
+use lanternfall_script::Script;
 
 impl Node {
+    /// The creator's turn at the compiler goes to its oldest request in any shard.
+    pub fn handle_compiled(&mut self, job: u64, script: Result<Script, Error>) {
+        let (owners, cx) = (&mut self.shards.owners, &mut self.cx);
+        let Some(creator) = cx.compiler_turns.end(job) else { return };
+        if let Some(owner) = owners.iter_mut().find(|owner| owner.is_compiling(job)) {
+            owner.handle_compiled(job, &creator, script, cx);
+        }
+        while !cx.compiler_turns.has(&creator)
+            && let waiting = owners.iter_mut().filter_map(|owner| Some((owner.awaits_compiler_since(&creator)?, owner)))
+            && let Some((_, owner)) = waiting.min_by_key(|(since, _)| *since)
+        {
+            owner.compile_next(&creator, cx);
+        }
+    }
+
     pub(super) fn handle_code_message(&mut self, from: NodeId, message: CodeMessage) {
         let cx = &mut self.cx;
         match message {

@@ -33,14 +33,18 @@ impl Accounts {
         (*held, self.total, account.bytes) = (*held + bytes - old, self.total + bytes - old, bytes);
     }
 
+    pub fn total(&self) -> usize {
+        self.total
+    }
+
     fn of(&self, creator: &Name) -> usize {
         self.by_creator.get(creator).copied().unwrap_or(0)
     }
 
-    /// All creators share half of the shard's budget, and each may have three times what is free.
+    /// All creators share the `room`, and each may have three times what is free.
     #[inline]
-    pub fn is_full(&self, caller: &Caller, shard_bytes: usize) -> bool {
-        let most = || (shard_bytes / 2).saturating_sub(self.total).saturating_mul(3).clamp(ASSURED_BYTES, FULL_BYTES);
+    pub fn is_full(&self, caller: &Caller, room: usize) -> bool {
+        let most = || room.saturating_sub(self.total).saturating_mul(3).clamp(ASSURED_BYTES, FULL_BYTES);
         matches!(caller, Caller::Client(holder, _) if holder.as_creator().is_some_and(|it| self.of(it) > most()))
     }
 

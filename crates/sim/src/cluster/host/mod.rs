@@ -62,6 +62,7 @@ pub struct Host {
     pub disk_slowness: Micros,
     /// No disk job ends before this true time.
     pub disk_stuck_until: Micros,
+    pub(super) compiler_free_at: Micros,
     /// It has left the cluster, and never starts again.
     pub is_scrapped: bool,
     /// Its disk is from another world, whose maps say nothing of this one.
@@ -98,6 +99,11 @@ struct Process {
 }
 
 impl Host {
+    /// The counted time that its scripts have had on its core.
+    pub fn script_cpu_ns(&self) -> u64 {
+        self.process.iter().flat_map(|process| process.node.script_uses()).map(|used| used.cpu_ns).sum()
+    }
+
     pub fn is_up(&self) -> bool {
         self.process.is_some()
     }
@@ -196,6 +202,7 @@ impl Cluster {
             Host {
                 frames: Frames::default(),
                 largest_step: (0, 0),
+                compiler_free_at: 0,
                 machine,
                 formats: self.setup.formats,
                 disk,

@@ -292,7 +292,11 @@ impl Cluster {
             }
             Output::Compile { job, purpose, name, source } => {
                 let (life, script) = (self.host(node).life, Box::new(compile(purpose, name, source)));
-                let time = self.now + self.rng.u64(..5 * MS);
+                let time = match self.setup.compile_time {
+                    Some(span) => self.now.max(self.host(node).compiler_free_at) + span,
+                    None => self.now + self.rng.u64(..5 * MS),
+                };
+                self.host_mut(node).compiler_free_at = time;
                 self.schedule(time, Event::Compiled { node, life, job, script });
             }
             Output::Log(line) => {

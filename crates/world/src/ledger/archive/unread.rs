@@ -30,9 +30,13 @@ impl Unread {
         self.note_read(self.read, bytes_max);
     }
 
+    pub fn bytes(&self) -> usize {
+        self.chunks.iter().map(|(chunk, _)| chunk.len()).sum()
+    }
+
     pub(super) fn note_read(&mut self, revision: u64, bytes_max: usize) {
         self.read = self.read.max(revision);
-        let mut bytes: usize = self.chunks.iter().map(|(chunk, _)| chunk.len()).sum();
+        let mut bytes = self.bytes();
         while let Some((chunk, last)) =
             self.chunks.pop_front_if(|(_, last)| last.revision <= self.read || bytes > bytes_max)
         {

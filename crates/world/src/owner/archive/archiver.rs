@@ -104,7 +104,7 @@ impl Owner {
             self.books.now_ms >= at_ms + if has_news { LOG_INTERVAL_MS } else { IDLE_LOG_INTERVAL_MS }
         });
         if is_due {
-            let bytes_max = KEPT_BYTES_MAX.min(self.books.capacities.shard_bytes / 8);
+            let bytes_max = self.unread_bytes_max();
             let effect = match is_shared {
                 true => ArchiveEffect::Read { revision, bytes_max },
                 false => ArchiveEffect::ReadBy { reader, revision, bytes_max },
@@ -120,6 +120,15 @@ impl Owner {
         if self.books.archive.kept().is_some_and(|kept| self.books.now_ms >= kept.read_at_ms + ARCHIVE_LAPSE_MS) {
             self.record_for_archive(ArchiveEffect::Lapse, cx);
         }
+        // While the archiver is away, the node may come to have less room than when the bound was logged.
+        let bytes_max = self.unread_bytes_max();
+        if self.books.archive.kept().is_some_and(|kept| kept.unread.bytes() > bytes_max) {
+            self.record_for_archive(ArchiveEffect::Read { revision: 0, bytes_max }, cx);
+        }
+    }
+
+    fn unread_bytes_max(&self) -> usize {
+        KEPT_BYTES_MAX.min(self.buffer_bytes(8))
     }
 
     fn record_for_archive(&mut self, effect: ArchiveEffect, cx: &Context) {

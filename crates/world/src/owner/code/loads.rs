@@ -16,6 +16,8 @@ use std::sync::Arc;
 
 /// A queue looks again after this long, and other nodes are asked if the code has not come by then.
 const PATIENCE: Micros = 50 * MS;
+/// Most old scripts are searched in less time.
+const SEARCH_PATIENCE: Micros = 5 * MS;
 /// A queue that waits for one script has the code for this many of its later works read with it.
 const WORKS_AHEAD: usize = 256;
 
@@ -44,16 +46,26 @@ impl Owner {
 
     #[cold]
     fn link_code(&mut self, kind: u32, cx: &Context) -> Option<Arc<Script>> {
+        let whole = self.code_in_memory(kind, cx).filter(|whole| !cx.searches.is_needed(whole))?;
+        self.code.scripts.kinds[kind as usize].whole = Arc::downgrade(&whole);
+        Some(whole)
+    }
+
+    fn code_in_memory(&self, kind: u32, cx: &Context) -> Option<Arc<Script>> {
         let logged = self.books.scripts.get(&self.books.kinds[kind as usize].code?.hash)?;
-        let whole = logged.outlined().map_or(Some(logged), |key| cx.code.loaded(key))?;
-        self.code.scripts.kinds[kind as usize].whole = Arc::downgrade(whole);
-        Some(whole.clone())
+        logged.outlined().map_or(Some(logged), |key| cx.code.loaded(key)).cloned()
+    }
+
+    /// Says whether the kind's code is in memory, and must be searched before it runs.
+    fn begins_to_search(&self, kind: u32, cx: &mut Context) -> bool {
+        let unsearched = self.code_in_memory(kind, cx).filter(|whole| cx.searches.is_needed(whole));
+        unsearched.map(|whole| cx.searches.begin(whole, &mut cx.link)).is_some()
     }
 
     /// The key of the kind's code, if it has any and that is not in memory.
-    fn unloaded_code(&mut self, kind: u32, cx: &Context) -> Option<CodeKey> {
+    fn unloaded_code(&self, kind: u32, cx: &Context) -> Option<CodeKey> {
         let hash = self.books.kinds[kind as usize].code?.hash;
-        self.loaded_code(kind, cx).is_none().then(|| self.books.scripts.get(&hash)?.outlined())?
+        self.code_in_memory(kind, cx).is_none().then(|| self.books.scripts.get(&hash)?.outlined())?
     }
 
     /// Begins to read the code of an object, and says whether that was needed.
@@ -63,7 +75,9 @@ impl Owner {
     }
 
     pub(super) fn begins_to_load_kind(&mut self, kind: u32, cx: &mut Context) -> bool {
-        self.unloaded_code(kind, cx).is_some_and(|key| cx.code.load(key, cx.link.now))
+        self.loaded_code(kind, cx).is_none()
+            && (self.begins_to_search(kind, cx)
+                || self.unloaded_code(kind, cx).is_some_and(|key| cx.code.load(key, cx.link.now)))
     }
 
     /// For work that has just been taken from the kind's queue.
@@ -76,8 +90,15 @@ impl Owner {
     /// Says whether the kind's code is not in memory. If so, its queue rests.
     #[cold]
     pub(in crate::owner) fn rest_until_loaded(&mut self, kind: u32, cx: &mut Context) -> bool {
-        let Some(key) = self.unloaded_code(kind, cx) else { return false };
+        if self.loaded_code(kind, cx).is_some() {
+            return false;
+        }
         let (queue, now) = (self.schedule.queues.of_kind(kind), cx.link.now);
+        if self.begins_to_search(kind, cx) {
+            self.schedule.queues.rest_for_code(queue, now + SEARCH_PATIENCE);
+            return true;
+        }
+        let Some(key) = self.unloaded_code(kind, cx) else { return false };
         let load = self.code.loads.0.entry(key).or_insert(Load { since: now, last_missed: now, queues: Vec::new() });
         load.last_missed = now;
         load.queues.push(queue);

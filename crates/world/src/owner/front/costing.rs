@@ -15,7 +15,10 @@ impl Owner {
     pub fn end_cost_window(&mut self, cx: &Context) {
         self.front.cpu.end_window(cx.link.now);
         if !self.books.is_catching_up(cx.link.now) {
-            self.front.scales.follow(&self.books, cx.resources.split_bytes as usize / 4 * 3);
+            // The walk sees only the ledger's part of the data.
+            let beside_ledger = self.data_bytes() - self.books.totals.bytes;
+            let least_bytes = (cx.resources.split_bytes as usize / 4 * 3).saturating_sub(beside_ledger);
+            self.front.scales.follow(&self.books, least_bytes.max(1));
         }
     }
 
@@ -30,7 +33,7 @@ impl Owner {
         ShardCost {
             shard: self.books.shard,
             cpu: self.front.cpu.us_per_s(),
-            bytes: self.books.totals.bytes as u64,
+            bytes: self.data_bytes() as u64,
             by_bytes: self.front.scales.profile.clone(),
             ..ShardCost::default()
         }

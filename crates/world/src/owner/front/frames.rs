@@ -32,7 +32,8 @@ impl Owner {
                 Code::Conflict.because(format!("frame {} is too late for this owner of {}", frame.number, job.object))
             );
         }
-        if let Some(arrived) = self.regions.take(&job.object, frame, sending, may_be_resent, &mut cx.link)? {
+        let room = self.buffer_bytes(crate::owner::regions::MEMORY_PARTS);
+        if let Some(arrived) = self.regions.take(&job.object, frame, sending, may_be_resent, room, &mut cx.link)? {
             self.queue_sweeps(&job.object, &arrived, cx.link.now);
         }
         Ok(Reply::Count(frame.positions.len() as u64))

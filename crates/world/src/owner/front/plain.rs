@@ -191,13 +191,12 @@ impl Owner {
         None
     }
 
-    pub fn handle_compiled(&mut self, number: u64, script: Result<Script, Error>, cx: &mut Context) {
-        let (job, creator, script) = self.end_compile(number, script);
+    pub fn handle_compiled(&mut self, number: u64, creator: &Name, script: Result<Script, Error>, cx: &mut Context) {
+        let Some((job, script)) = self.end_compile(number, script, cx) else { return };
         let outcome = script.and_then(|script| match &job.op {
             Op::Backup(request) => self.restore_suspended(&job.object, request, Arc::new(script), cx),
-            _ => self.deploy_compiled(&job, &creator, script, cx),
+            _ => self.deploy_compiled(&job, creator, script, cx),
         });
         self.answer_logged(job.origin, outcome, cx);
-        self.compile_next(creator, cx);
     }
 }

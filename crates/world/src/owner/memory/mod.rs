@@ -17,6 +17,7 @@ pub mod waiting;
 pub struct Memory {
     pub budget: budget::Budget,
     pub node_room: node_room::NodeRoom,
+    pub weights: node_room::Weights,
     pub waiting: waiting::Waiting,
     pub letters: waiting::LetterBytes,
     pub right_of_way: right_of_way::RightOfWay,

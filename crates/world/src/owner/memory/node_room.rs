@@ -3,34 +3,112 @@
 //! A node may own few shards or many, so its room goes by what they really hold. It keeps a third as much again as its own
 //! shards may have, since a failed node's shards are dealt to three heirs. Inherited shards count only towards that
 //! ceiling, so a takeover does not stop the heir's own shards from growing.
+//!
+//! The shards' counts are estimates, and leave things out. So a server also tells the node what its allocator has handed out.
+//! Whatever that *heap* has beyond the counts and a fixed slack is taken from the room for data. Memory that no one has
+//! thought of counting thus still draws on the budget.
 
 use crate::Resources;
 use crate::owner::Owner;
+use lanternfall_model::{Map, Micros, Name, OPERATOR, SECOND, fair_part};
+use std::rc::Rc;
+
+/// The heap of a node with no data, with the buffers of its switch and gateway. It lies outside the usable memory.
+const FIXED_HEAP_BYTES: usize = 64 << 20;
+/// Parts of the usable memory. The heap may exceed the shards' counts by the first before data loses room.
+const SLACK_PERCENT: u64 = 25;
+/// Buffers shrink to keep the heap within the second, and at the third even work that is under way gets no more.
+const HEAP_FOR_BUFFERS_PERCENT: u64 = 80;
+const HEAP_PERCENT: u64 = 90;
+
+/// Over all of a node's shards, a creator may have so many times the room for data that stays free.
+const TIMES_FREE: usize = 7;
+/// The same for its work that is under way, in the room for that.
+const TIMES_FREE_UNDER_WAY: usize = 15;
+/// Past this, its new handlers are refused before their first wait. The rest is for those that have had effects.
+const TIMES_FREE_TO_BEGIN: usize = 10;
+
+/// A creator with less than this part of a shard's data is left out of the node's sums. A shard is weighed again once it has
+/// changed by as much, or after `WEIGHING_INTERVAL`.
+const HEAVY_PARTS: usize = 64;
+const WEIGHING_INTERVAL: Micros = 5 * SECOND;
+/// A shard's buffer may always have this part of its usual bound.
+const LEAST_BUFFER_PARTS: usize = 16;
 
 /// What some shards hold.
 #[derive(Clone, Copy, Default)]
 pub struct Held {
     pub lasting: usize,
     pub all: usize,
+    /// The part of `lasting` that is the operators'.
+    pub operators: usize,
     /// The part of `lasting` that they had when they came under their budgets, as by a restore.
     pub opened: usize,
     /// It changes when a shard comes or goes.
     pub fingerprint: u64,
 }
 
-/// How much more all of the node's shards may take together. As in a shard, a holder may have three times what stays free.
-#[derive(Clone, Copy)]
+/// How much more all of the node's shards may take together.
+#[derive(Clone)]
 pub struct NodeRoom {
     /// For the growth of objects and the like, and for that of the operators'.
     pub data: usize,
     pub operators_data: usize,
+    /// For such growth by work that is under way. It leaves the avatars their room, and half of the reserve to what passes.
+    under_way: usize,
+    /// For keys, which leave a quarter of the reserve to what passes. The operators' keys stop only for the heap.
+    pub keys: usize,
+    pub heap: usize,
     /// For anything, also for work that is under way.
     pub all: usize,
+    /// What any one buffer of any shard may hold.
+    buffer: usize,
+    /// The most data that a creator can grow to, and what the heavy ones have in the shards that the map gives this node.
+    largest_share: usize,
+    creators: Rc<Map<Name, usize>>,
 }
 
 impl Default for NodeRoom {
     fn default() -> NodeRoom {
-        NodeRoom { data: usize::MAX, operators_data: usize::MAX, all: usize::MAX }
+        let [data, operators_data, under_way, keys, heap, all, buffer, largest_share] = [usize::MAX; 8];
+        NodeRoom { data, operators_data, under_way, keys, heap, all, buffer, largest_share, creators: Rc::default() }
+    }
+}
+
+impl NodeRoom {
+    /// Whether a creator that has `in_shard` of data in one shard may have `times` what `growth` leaves of `room`.
+    #[inline]
+    fn has_share(
+        &self,
+        creator: &Name,
+        in_shard: impl FnOnce() -> usize,
+        growth: usize,
+        room: usize,
+        times: usize,
+    ) -> bool {
+        let share = room.saturating_sub(growth).saturating_mul(times);
+        let held = || self.creators.get(creator).copied().unwrap_or_else(in_shard).min(self.largest_share);
+        self.largest_share.saturating_add(growth) <= share || held() + growth <= share
+    }
+
+    #[inline]
+    pub(super) fn fits(
+        &self,
+        creator: &Name,
+        in_shard: impl FnOnce() -> usize,
+        growth: usize,
+        is_under_way: bool,
+    ) -> bool {
+        let (room, times) = if is_under_way { (self.under_way, TIMES_FREE_UNDER_WAY) } else { (self.data, TIMES_FREE) };
+        growth == 0
+            || self.has_share(creator, in_shard, growth, room, times)
+            || (growth <= self.operators_data && creator == OPERATOR)
+    }
+
+    /// Whether this creator's handlers could still grow its data after their effects.
+    #[inline]
+    pub(super) fn lets_handlers_begin(&self, creator: &Name) -> bool {
+        self.has_share(creator, || 0, 0, self.under_way, TIMES_FREE_TO_BEGIN) || creator == OPERATOR
     }
 }
 
@@ -43,57 +121,156 @@ struct Bound {
     excess: usize,
 }
 
-/// Those of the shards that the map gives a node, and of all that it owns.
 #[derive(Default)]
 pub struct NodeBounds {
+    /// Those of the shards that the map gives a node, and of all that it owns.
     own: Bound,
     whole: Bound,
+    /// That of its own shards again, with the avatars' room counted as full.
+    under_way: Bound,
+    /// What the heap has beyond the counts and the slack.
+    overrun: usize,
+    creators: Rc<Map<Name, usize>>,
+}
+
+/// A shard's heavy creators, as last weighed.
+#[derive(Default)]
+pub struct Weights {
+    creators: Vec<(Name, usize)>,
+    lasting: usize,
+    due: Micros,
 }
 
 impl Held {
     pub fn add(&mut self, other: Held) {
         self.lasting += other.lasting;
         self.all += other.all;
+        self.operators += other.operators;
         self.opened += other.opened;
         self.fingerprint = self.fingerprint.wrapping_add(other.fingerprint);
     }
 }
 
 impl Bound {
-    /// What is left of `bytes`. Only what shards bring counts as excess, so no series of splits or loans raises the bound.
-    fn follow(&mut self, held: Held, bytes: u64, resources: &Resources) -> usize {
+    /// Where the reserve begins, if it usually does at `bytes`. Only what shards bring counts as excess, so no series of splits
+    /// or loans raises the bound.
+    fn follow(&mut self, held: Held, bytes: usize) -> usize {
         let last = std::mem::replace(&mut self.last, held);
         if held.fingerprint != last.fingerprint {
             self.excess = (self.excess + held.lasting).saturating_sub(last.lasting);
         }
-        let past_reserve = |lasting: usize| lasting.saturating_sub((bytes - resources.reserve_bytes()) as usize);
-        self.excess = self.excess.min(past_reserve(held.lasting));
-        (bytes as usize + self.excess.max(past_reserve(held.opened))).saturating_sub(held.all)
+        self.excess = self.excess.min(held.lasting.saturating_sub(bytes));
+        (bytes + self.excess).max(held.opened)
     }
 }
 
+/// What a node has measured.
+pub struct Census {
+    /// What the shards hold that the map gives this node, and what all that it owns do.
+    pub own: Held,
+    pub whole: Held,
+    /// The size of each buffer of each shard.
+    pub buffers: Vec<usize>,
+    /// It is 0 in a simulation.
+    pub heap_bytes: usize,
+}
+
 impl NodeBounds {
-    /// The rooms of the shards that the map gives this node, and of those that it has inherited. `whole` is what both hold.
-    pub fn follow(&mut self, own: Held, whole: Held, resources: &Resources) -> [NodeRoom; 2] {
-        let left = |bytes: u64, held: usize| (bytes as usize).saturating_sub(held);
-        let all = self.whole.follow(whole, resources.ceiling_bytes(), resources);
-        let data = left(resources.inherited_bytes(), whole.lasting);
-        let of_own = NodeRoom {
-            data: data.min(left(resources.data_bytes(), own.lasting)),
-            operators_data: data.min(left(resources.own_bytes() - resources.reserve_bytes(), own.lasting)),
-            all: all.min(self.own.follow(own, resources.own_bytes(), resources)),
-        };
-        [of_own, NodeRoom { data, operators_data: data, all }]
+    /// Whether a creator could be near its share, so that `sum_creators` is needed.
+    pub fn is_filling(&self, resources: &Resources) -> bool {
+        self.own_data_bytes() > resources.data_bytes() as usize / 2
     }
 
-    /// The lasting bytes of the shards that the map gives this node.
+    pub fn sum_creators<'a>(&mut self, owners: impl Iterator<Item = &'a Owner>) {
+        let mut sums = Map::<Name, usize>::default();
+        for (creator, bytes) in owners.flat_map(|owner| &owner.memory.weights.creators) {
+            *sums.entry(creator.clone()).or_default() += bytes;
+        }
+        self.creators = sums.into();
+    }
+
+    /// The rooms of the shards that the map gives this node, and of those that it has inherited.
+    pub fn follow(
+        &mut self,
+        Census { own, whole, buffers, heap_bytes }: Census,
+        resources: &Resources,
+    ) -> [NodeRoom; 2] {
+        let [data, reserve, inherited] =
+            [resources.data_bytes(), resources.reserve_bytes(), resources.inherited_bytes()].map(|it| it as usize);
+        let with_avatars = resources.own_bytes() as usize - reserve;
+        let (heap_bytes, part) =
+            (heap_bytes.saturating_sub(FIXED_HEAP_BYTES), |it| resources.percent_of_memory(it) as usize);
+        self.overrun = heap_bytes.saturating_sub(whole.all + part(SLACK_PERCENT));
+        let heap = part(HEAP_PERCENT).saturating_sub(heap_bytes);
+        let beside_buffers = heap_bytes.saturating_sub(buffers.iter().sum());
+        let for_buffers =
+            part(HEAP_FOR_BUFFERS_PERCENT).saturating_sub(beside_buffers).min(resources.buffers_bytes() as usize);
+
+        let whole_bound = self.whole.follow(whole, inherited);
+        let all = (whole_bound + reserve).saturating_sub(whole.all).min(heap);
+        let whole_data = inherited.saturating_sub(whole.lasting + self.overrun);
+        let largest_share = data / (TIMES_FREE + 1) * TIMES_FREE;
+        let of_inherited = NodeRoom {
+            data: whole_data,
+            operators_data: whole_data,
+            under_way: (whole_bound + reserve / 2).saturating_sub(whole.lasting),
+            keys: all.saturating_sub(reserve / 4),
+            heap,
+            all,
+            // Each buffer may double before the next census.
+            buffer: fair_part(buffers.iter().map(|bytes| 2 * bytes), for_buffers),
+            largest_share,
+            creators: self.creators.clone(),
+        };
+
+        let creators = own.lasting - own.operators;
+        let of_creators = self.creators.iter().filter(|(creator, _)| *creator != OPERATOR);
+        let overdrawn: usize = of_creators.map(|(_, bytes)| bytes.saturating_sub(largest_share)).sum();
+        let claimed = Held { lasting: creators + own.operators.max(with_avatars - data), ..own };
+        let under_way = (self.under_way.follow(claimed, with_avatars) + reserve / 2).saturating_sub(claimed.lasting);
+        let all = all.min((self.own.follow(own, with_avatars) + reserve).saturating_sub(own.all));
+        let of_own = NodeRoom {
+            // What one creator has in the reserve takes no room from other creators, nor from the avatars.
+            data: whole_data.min((data + overdrawn).saturating_sub(own.lasting + self.overrun)),
+            operators_data: whole_data
+                .min(with_avatars.saturating_sub(own.operators + data.min(creators + self.overrun))),
+            under_way: under_way.min(of_inherited.under_way),
+            keys: all.saturating_sub(reserve / 4),
+            all,
+            ..of_inherited.clone()
+        };
+        [of_own, of_inherited]
+    }
+
+    /// The lasting bytes of the shards that the map gives this node, with what they take uncounted.
     pub fn own_data_bytes(&self) -> usize {
-        self.own.last.lasting
+        self.own.last.lasting + self.overrun
     }
 }
 
 impl Owner {
     pub fn follow_node_room(&mut self, room: NodeRoom) {
         self.memory.node_room = room;
+    }
+
+    /// What a buffer may hold that has a `parts`th of the shard's budget while the node has room.
+    #[inline]
+    pub(in crate::owner) fn buffer_bytes(&self, parts: usize) -> usize {
+        let usual = self.books.capacities.shard_bytes / parts;
+        self.memory.node_room.buffer.clamp(usual / LEAST_BUFFER_PARTS, usual)
+    }
+
+    /// Finds the shard's heavy creators, if that is due, and says whether it was.
+    pub fn weigh_creators(&mut self, now: Micros) -> bool {
+        let (lasting, weights) = (self.held_on_node().lasting, &self.memory.weights);
+        let is_due = now >= weights.due || lasting.abs_diff(weights.lasting) > lasting / HEAVY_PARTS;
+        if is_due {
+            let names = self.schedule.queues.all.creators().iter().map(|creator| &creator.name);
+            let heavy =
+                names.map(|name| (name, self.lasting_bytes_of(name))).filter(|(_, it)| *it > lasting / HEAVY_PARTS);
+            let creators = heavy.map(|(name, bytes)| (name.clone(), bytes)).collect();
+            self.memory.weights = Weights { creators, lasting, due: now + WEIGHING_INTERVAL };
+        }
+        is_due
     }
 }

@@ -17,7 +17,7 @@ pub const ORDER_SPAN: Micros = SECOND;
 const ROW_BYTES: usize = 128;
 const FRAME_LIFE: Micros = 60 * SECOND;
 /// The newest frames may take this part of a shard's memory, and those that sensors have yet to see as much again.
-const MEMORY_PARTS: usize = 16;
+pub const MEMORY_PARTS: usize = 16;
 
 /// When a frame was sent, by its game server's reading of the shard's clock.
 #[derive(Clone, Copy)]
@@ -69,6 +69,7 @@ impl RegionFrames {
         frame: &Frame,
         sending: Option<Sending>,
         may_be_resent: bool,
+        room: usize,
         link: &mut Link,
     ) -> Result<Option<Rc<Arrived>>, Error> {
         let seed = *self.hash_seed.get_or_insert_with(|| link.random.u64(..));
@@ -86,7 +87,7 @@ impl RegionFrames {
                 return Err(Code::Conflict.because(message));
             }
         }
-        if bytes + regions * ROW_BYTES > link.capacities.shard_bytes / MEMORY_PARTS {
+        if bytes + regions * ROW_BYTES > room {
             return Err(Code::Overloaded.because("this shard has no room for more positions"));
         }
         let memory = self.memory.charge(0, snapshot.bytes());
@@ -106,8 +107,12 @@ impl RegionFrames {
         }
     }
 
-    pub fn has_room_for_backlog(&self, shard_bytes: usize) -> bool {
-        self.memory.total() - self.newest_bytes < shard_bytes / MEMORY_PARTS
+    pub fn bytes(&self) -> usize {
+        self.memory.total()
+    }
+
+    pub fn has_room_for_backlog(&self, room: usize) -> bool {
+        self.memory.total() - self.newest_bytes < room
     }
 
     pub fn expire(&mut self, now: Micros) {

@@ -94,6 +94,10 @@ impl Listens {
         self.listeners
     }
 
+    pub fn backlog_bytes(&self) -> usize {
+        self.backlog_bytes
+    }
+
     pub fn is_paid_by(&self, topic: &Name, queue: usize) -> bool {
         self.topics.get(topic).is_some_and(|topic| topic.payers.has(queue))
     }
@@ -225,8 +229,8 @@ impl Owner {
 
     /// Says whether the topic's listeners may now have something to hear.
     fn add_to_backlog(&mut self, name: &Name, add: impl FnOnce(&mut Backlog)) -> bool {
+        let (room, topic_count) = (self.buffer_bytes(32), self.triggers.listens.topics.len());
         let Listens { topics, backlog_bytes, .. } = &mut self.triggers.listens;
-        let (room, topic_count) = (self.books.capacities.shard_bytes / 32, topics.len());
         let Some(Topic { backlog, has_failure, .. }) = topics.get_mut(name) else { return false };
         let (others, before) = (*backlog_bytes - backlog.bytes(), (backlog.end(), backlog.is_open()));
         add(backlog);

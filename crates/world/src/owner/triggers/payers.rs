@@ -23,6 +23,7 @@ impl Payers {
             None => {
                 self.0.push((queue, 1));
                 queues.all.creator_mut(queue).watched += 1;
+                queues.all.watched += 1;
             }
         }
     }
@@ -33,6 +34,7 @@ impl Payers {
         if self.0[at].1 == 0 {
             self.0.remove(at);
             queues.all.creator_mut(queue).watched -= 1;
+            queues.all.watched -= 1;
         }
     }
 }

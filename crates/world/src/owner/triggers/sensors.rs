@@ -190,7 +190,7 @@ impl Owner {
     }
 
     pub(in crate::owner) fn queue_sweeps(&mut self, region: &Name, frame: &Rc<Arrived>, now: Micros) {
-        let has_room = self.regions.has_room_for_backlog(self.books.capacities.shard_bytes);
+        let has_room = self.regions.has_room_for_backlog(self.buffer_bytes(crate::owner::regions::MEMORY_PARTS));
         // The first may be half swept, so only a later one can be replaced.
         let most = if has_room { BACKLOG_BYTES / frame.snapshot.bytes() } else { 2 };
         for (queue, group) in self.triggers.sensors.0.get_mut(region).into_iter().flatten() {

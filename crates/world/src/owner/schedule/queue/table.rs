@@ -39,6 +39,8 @@ pub struct Creator {
 #[derive(Default)]
 pub struct QueueTable {
     creators: Vec<Creator>,
+    /// The sum of their `watched`.
+    pub watched: usize,
     awake: Vec<usize>,
     /// The creators that have had work since the budget last found that they hold little.
     unweighed: Vec<usize>,

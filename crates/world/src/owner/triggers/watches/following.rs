@@ -116,12 +116,12 @@ impl Owner {
 
     #[inline]
     pub(in crate::owner) fn next_sharing_of_watches(&self) -> Option<Micros> {
-        self.triggers.watches.room.deadline(self.books.capacities.shard_bytes / ROOM_DIVISOR)
+        self.triggers.watches.room.deadline(self.buffer_bytes(ROOM_DIVISOR))
     }
 
     /// Crowds out the targets that their creators have no room for, and takes back those that fit again.
     pub(in crate::owner) fn share_out_watches(&mut self, cx: &mut Context) {
-        let size = self.books.capacities.shard_bytes / ROOM_DIVISOR;
+        let size = self.buffer_bytes(ROOM_DIVISOR);
         for watched in self.triggers.watches.room.share_out(size, cx.link.now) {
             let Watches { by_target, freshness, room, .. } = &mut self.triggers.watches;
             let group = group_of(by_target, &watched);

@@ -2,7 +2,7 @@
 //! running total. Creators get equal parts of what there is. A watch that its creator has no room for is lost until it has.
 
 use super::freshness::Watched;
-use lanternfall_model::{MS, Map, Micros};
+use lanternfall_model::{MS, Map, Micros, fair_part};
 use std::collections::BTreeSet;
 
 const SHARING_INTERVAL: Micros = 100 * MS;
@@ -35,20 +35,11 @@ pub struct Room {
     next_sharing: Micros,
 }
 
-/// The most that any one may have, if they want these amounts of `size`. What one does not need goes to the others.
-fn fair_part(wants: impl Iterator<Item = usize>, mut size: usize) -> usize {
-    let mut wants = Vec::from_iter(wants);
-    wants.sort_unstable();
-    for (want, left) in wants.iter().zip((1..=wants.len()).rev()) {
-        if *want > size / left {
-            return size / left;
-        }
-        size -= want;
-    }
-    usize::MAX
-}
-
 impl Room {
+    pub fn bytes(&self) -> usize {
+        self.followed_bytes
+    }
+
     fn add(&mut self, watched: &Watched, Charge { payer, bytes, is_crowded_out }: Charge) {
         let Some(account) = payer.map(|payer| self.accounts.entry(payer).or_default()) else { return };
         account.wanted_bytes += bytes;
