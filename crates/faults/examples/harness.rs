@@ -4,7 +4,7 @@ use anyhow::{Result, ensure};
 use clap::Parser;
 use lanternfall_faults::run::{self, Faults, Load, Manner, Verdict};
 use lanternfall_faults::timed::{Background, growth, outage, overload};
-use lanternfall_faults::{Layout, record};
+use lanternfall_faults::{Layout, fill, record};
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -68,6 +68,13 @@ enum Command {
         #[command(flatten)]
         growth: growth::Growth,
     },
+    /// Fill small nodes with a random mix of data until they refuse, then kill one, take a backup and restart all
+    Fill {
+        #[command(flatten)]
+        layout: Layout,
+        #[command(flatten)]
+        fill: fill::Options,
+    },
     /// Check a saved record
     Check { record: PathBuf },
 }
@@ -82,6 +89,7 @@ async fn main() -> Result<()> {
         Command::Outage { layout, background, faults } => return outage::run(layout, background, faults).await,
         Command::Overload { layout, background, saturate } => return overload::run(layout, background, saturate).await,
         Command::Grow { layout, background, growth } => growth::run(layout, background, growth).await?,
+        Command::Fill { layout, fill } => return fill::run(layout, fill).await,
         Command::Check { record } => Verdict::of(&record::load(&record)?),
     };
     print!("{}\n{}", verdict.summary, verdict.report);

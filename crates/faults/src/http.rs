@@ -67,6 +67,14 @@ impl Http {
         self.to(node, method, &path).json(&body)
     }
 
+    pub fn holding(&self, token: &str) -> Http {
+        Http { token: token.into(), ..self.clone() }
+    }
+
+    pub async fn batch(&self, node: NodeId, lines: String) -> reqwest::Result<Response> {
+        self.to(node, Method::POST, "/v1/batch").body(lines).send().await?.error_for_status()
+    }
+
     pub async fn watch(&self, node: NodeId, id: &str) -> reqwest::Result<Response> {
         self.to(node, Method::GET, &format!("/v1/objects/{id}/watch")).send().await?.error_for_status()
     }

@@ -7,6 +7,7 @@
 mod cast;
 pub mod check;
 mod driver;
+pub mod fill;
 mod http;
 mod load;
 mod local;
