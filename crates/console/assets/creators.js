@@ -76,7 +76,11 @@ function evictForm() {
     input("Tenant", "creator", { required: true }),
     input("Holder of the items", "who gets their items", { required: true }),
   ];
-  const submit = () => evict(fields[0].value.trim(), fields[1].value.trim(), fields[2].value.trim());
+  function submit() {
+    const [region, creator, to] = fields.map((field) => field.value.trim());
+    const question = `Delete all of ${creator}'s objects in ${region} for good, and give their items to ${to}?`;
+    return confirm(question) && evict(region, creator, to);
+  }
   return form(submit, ...fields, h("button", {}, "Evict"), note("This deletes the objects. Players' things stay."));
 }
 

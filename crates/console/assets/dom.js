@@ -66,7 +66,7 @@ export function refill(element, ...children) {
   const keyOf = (node) => `${node.nodeName} ${node instanceof Element ? node.getAttribute("data-key") : ""}`;
   /** @type {Map<string, Node[]>} */
   const spare = new Map();
-  for (const old of element.childNodes) spare.set(keyOf(old), [...(spare.get(keyOf(old)) ?? []), old]);
+  for (const old of element.childNodes) (spare.get(keyOf(old)) ?? spare.set(keyOf(old), []).get(keyOf(old)))?.push(old);
   const nodes = nodesOf(children).map((wanted) => update(spare.get(keyOf(wanted))?.shift() ?? wanted, wanted));
   for (const old of [...spare.values()].flat()) element.removeChild(old);
   let next = element.firstChild;

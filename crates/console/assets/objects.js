@@ -13,33 +13,47 @@ import { watch } from "./watch.js";
 
 const PAGE_IDS = 200;
 const POLL_MS = 1000;
+const LIST_MS = 2000;
 const EMIT_LINES = 8;
 const ID_RULE = "An id is region:name or a bare name, in up to 128 letters, digits and _ . -, but not just . or ..";
 const AVATAR_RULE =
   "An avatar or an offer needs a game server's or an operator's token. " +
   "As a creator, try an offer in a .test.luau file, with `lanternfall test`.";
 
-/** @param {string} region */
-function regionList(region) {
+/**
+ * It stays up to date until the reader asks for a second page.
+ * @param {AbortSignal} signal
+ * @param {string} region
+ */
+function regionList(signal, region) {
   const [list, more] = [h("ul", { class: "list" }), h("div")];
+  let hasPaged = false;
   /** @param {string} after */
   async function load(after) {
+    hasPaged ||= after !== "";
     try {
       /** @type {{ ids: string[] }} */
       const { ids } = await get(url`/v1/regions/${region}/objects?limit=${PAGE_IDS}&after=${after}`);
-      list.append(...ids.map((id) => h("li", {}, objectLink(id))));
+      const rows = ids.map((id) => h("li", { "data-key": id }, objectLink(id)));
+      if (after) list.append(...rows);
+      else if (hasPaged || (list.matches(":hover") && list.hasChildNodes())) return;
+      else refill(list, ...rows);
       /** @type {HTMLButtonElement} */
       const next = h(
         "button",
-        { class: "quiet", click: () => whileBusy([next], () => load(ids[PAGE_IDS - 1])) },
+        { class: "quiet", "data-key": ids.at(-1) ?? "", click: () => whileBusy([next], () => load(ids[PAGE_IDS - 1])) },
         "More",
       );
-      fill(more, ids.length === PAGE_IDS && next, list.children.length === 0 && note(`Region ${region} is empty.`));
+      refill(more, ids.length === PAGE_IDS && next, list.children.length === 0 && note(`Region ${region} is empty.`));
     } catch (error) {
       fill(more, problem(error));
     }
   }
-  void load("");
+  void repeat(
+    signal,
+    async () => (hasPaged || (await load("")), LIST_MS),
+    () => {},
+  );
   return h("div", {}, h("h3", {}, `Region ${region}`), list, more);
 }
 
@@ -164,8 +178,9 @@ function describe(body, { script, creator, owner, version, state, items, propert
     Items: itemChips(items, properties),
   };
   const entries = Object.entries(facts).map(([term, value]) => h("div", {}, h("dt", {}, term), h("dd", {}, value)));
-  // With a text for each line, a change of one field leaves the reader's place in the others.
-  const lines = JSON.stringify(state, null, 2).split(/^/m);
+  // With an element for each line, a field that changes, comes or goes leaves the reader's selection in the others.
+  const texts = JSON.stringify(state, null, 2).split(/^/m);
+  const lines = texts.map((line) => h("span", { "data-key": line.split('": ')[0] }, line));
   refill(body, h("dl", {}, ...entries), h("pre", { class: "state" }, ...lines));
 }
 
@@ -206,14 +221,15 @@ function transfersCard(signal, id) {
   return card("Recent transfers", null, body);
 }
 
-/** @param {string} id */
-function absenceCard(id) {
+/** @param {string} id @param {string} [lastOwner] */
+function absenceCard(id, lastOwner) {
   const { role } = holder();
   const canSpawn = !id.includes("~") && (role === "operator" || (role === "creator" && id.includes(":")));
   const text = id.includes(":")
     ? "There is no such object."
     : "There is no such object. The region of this name is on the left.";
-  return card(id, null, note(text), canSpawn && createForm(id));
+  const packed = lastOwner !== undefined && note("It was a thing, and its last owner was ", objectLink(lastOwner), ".");
+  return card(id, null, note(text), packed, canSpawn && createForm(id));
 }
 
 /**
@@ -233,6 +249,8 @@ function inspect(signal, id, onLife) {
   const things = thingsCard(id);
   /** @type {boolean | undefined} */
   let exists;
+  /** @type {string | undefined} */
+  let lastOwner;
   let cards = new AbortController();
 
   /**
@@ -249,6 +267,7 @@ function inspect(signal, id, onLife) {
   function view(object) {
     fill(trouble);
     if (object) describe(body, object);
+    lastOwner = object?.owner ?? lastOwner;
     if (exists === (object !== null)) return;
     if (exists !== undefined) onLife();
     exists = object !== null;
@@ -259,7 +278,8 @@ function inspect(signal, id, onLife) {
     const { role, name } = holder();
     // An object's refused sends outlast it.
     const hasScripts = role === "operator" || role === "creator";
-    if (!exists) return fill(page, absenceCard(id), ...answered, hasScripts && failuresCard(life, id, false));
+    if (!exists)
+      return fill(page, absenceCard(id, lastOwner), ...answered, hasScripts && failuresCard(life, id, false));
     if (role === "login") return fill(page, card(id, null, body));
     pollOwner(life, id, owner);
     const mayChange = role === "operator" || (role === "creator" && name === object?.creator);
@@ -313,7 +333,12 @@ export function objectsPage(signal, id) {
   }
   const region = h("div");
   const [regionName] = id.split(":");
-  const listRegion = () => void fill(region, isId(id) && isId(regionName) && regionList(regionName));
+  let listing = new AbortController();
+  function listRegion() {
+    listing.abort();
+    listing = new AbortController();
+    fill(region, isId(id) && isId(regionName) && regionList(AbortSignal.any([signal, listing.signal]), regionName));
+  }
   listRegion();
   const finder = card("Find", null, form(open, field, h("button", {}, "Open")), region);
   const hint = note("Type an object's id, such as ", objectLink("market:stall"), ", or a region's name to list it.");

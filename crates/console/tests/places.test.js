@@ -103,3 +103,16 @@ inBrowser("no page is wider than a phone", async (page, go) => {
     assert.deepEqual([route, await page.evaluate(() => document.documentElement.scrollWidth)], [route, 360]);
   }
 });
+
+inBrowser("a selection in the state outlasts a field that is added above it", async (page, go) => {
+  lanternfall("spawn", "attic:trunk", "--state", '{"m": "moth", "z": "zither"}');
+  await go("objects/attic:trunk");
+  await see(page, "pre.state", "zither");
+  await page.locator("pre.state").evaluate((state) => {
+    const line = [...state.childNodes].find((it) => it.textContent?.includes("zither"));
+    if (line) getSelection()?.setBaseAndExtent(line.firstChild ?? line, 8, line.firstChild ?? line, 14);
+  });
+  lanternfall("write", "attic:trunk", "--set", '{"a": 1}');
+  await see(page, "pre.state", '"a": 1');
+  assert.equal(await page.evaluate(() => String(getSelection())), "zither");
+});

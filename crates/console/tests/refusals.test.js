@@ -44,6 +44,7 @@ inBrowser("a misspelt name is said not to exist", async (page, go) => {
   for (const [label, text] of Object.entries({ "Region to clear": "market", Tenant: "rok", "Holder of the": "ada" })) {
     await page.getByLabel(label).fill(text);
   }
+  page.once("dialog", (dialog) => dialog.accept());
   await press(page, "Evict");
   await see(page, ".problem", "No creator named rok");
 });

@@ -73,3 +73,64 @@ inBrowser("another creator is not shown an object's failures", async (page, go) 
   await see(page, ".card", "Only the object's creator and operators can see this.");
   assert.doesNotMatch(await page.locator("main").innerText(), /Saved failures|cracked/);
 });
+
+/** @param {string} id */
+const listed = (id) =>
+  /** @type {{ number: number }[]} */ (JSON.parse(lanternfall("failed", id, "--json")).failed).map((it) => it.number);
+
+/** @param {import("playwright-core").Page} page */
+const rowsOf = (page) => page.locator(".failures li");
+
+inBrowser("a failure that comes while the pointer rests on a row moves no other under it", async (page, go) => {
+  light("loft:kiln", 3);
+  await go("objects/loft:kiln");
+  await rowsOf(page).nth(2).waitFor();
+  const [row, before] = [rowsOf(page).nth(1), listed("loft:kiln")];
+  const aimed = Number(await row.getAttribute("data-key"));
+  await row.getByRole("button", { name: "Clear" }).hover();
+  lanternfall("send", "loft:kiln", "light", '{"pots": 1}');
+  while (listed("loft:kiln").length < 4) await page.waitForTimeout(20);
+  for (let read = 0; read < 2; read += 1) await page.waitForResponse(/\/failed/);
+  await page.mouse.down().then(() => page.mouse.up());
+  await see(page, "output", `Cleared #${aimed}.`);
+  assert.deepEqual(
+    listed("loft:kiln").slice(0, 2),
+    before.filter((it) => it !== aimed),
+  );
+  await page.waitForFunction(() => document.activeElement?.closest(".failures"));
+  await page.mouse.move(0, 0);
+  await rowsOf(page).nth(2).waitFor();
+});
+
+inBrowser("an older page that has been cleared gives way to the newest", async (page, go) => {
+  light("mill:kiln", 21);
+  await go("objects/mill:kiln");
+  await see(page, ".card", "1 failed before these.");
+  await press(page, "Older");
+  await rowsOf(page).nth(1).waitFor({ state: "detached" });
+  await press(page, "Clear");
+  await rowsOf(page).nth(19).waitFor();
+});
+
+inBrowser("a retry that fails again says so, and long arguments can be read to their end", async (page, go) => {
+  deploy(
+    "horn",
+    'return { blow = function(_, event) world.send("hill:horn", "toot", event.args) end, toot = function() error("dented") end }',
+  );
+  for (const id of ["dale:horn", "hill:horn"]) lanternfall("spawn", id, "--script", "horn");
+  lanternfall("send", "dale:horn", "blow", JSON.stringify(`${"o".repeat(900)}finis`));
+  await go("objects/dale:horn");
+  await see(page, ".failures", "a send from here is listed at its target");
+  await go("objects/hill:horn");
+  await see(page, ".failures pre", "finis");
+  await press(page, "Retry");
+  await see(page, "output", /toot has failed again, and is now #\d+/);
+});
+
+inBrowser("an event that failed after an effect can only be cleared", async (page, go) => {
+  light("pier:kiln", 0);
+  assert.throws(() => lanternfall("send", "pier:kiln", "spill"));
+  await go("objects/pier:kiln");
+  await see(page, ".failures", "spilt");
+  assert.deepEqual(await rowsOf(page).getByRole("button").allInnerTexts(), ["Clear"]);
+});
