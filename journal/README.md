@@ -99,6 +99,7 @@ One page for each design decision: the problem, the options with their numbers, 
 - [The TypeScript client](typescript-client.md), and one list of cases for all clients
 - [Clients for game engines](engine-clients.md): one C library over the Rust client
 - [Batches over HTTP](batches.md), and one Python client for threads and asyncio
+- [The order of overlapping calls](client-order.md), and [which world a client belongs to](client-worlds.md)
 
 ## Load and speed
 

@@ -5,6 +5,8 @@ info:
   description: >
     Every node answers for every object. Times are in milliseconds. Request bodies are read as JSON whatever their
     Content-Type says. A request that changes something applies once under its Idempotency-Key, on any node.
+    A request may name its world in the header Lanternfall-World, and a node of another world then answers 401.
+    The answer to any other request names the node's world in that header.
 servers: [{ url: / }]
 security: [{ token: [] }]
 paths:
@@ -93,6 +95,7 @@ paths:
         Each line is `{method, path, body?, key?, timeout_ms?}`, for a route that asks one object's owner once.
         Each line of the answer is `{line, status, body, key?}`, and is sent as soon as its call ends.
       parameters:
+        - { name: Batch-Starts, in: header, description: "With `true`, a slow call first gets a line `{line, started}`, once its owner has started it.", schema: { type: string } }
         - $ref: "#/components/parameters/timeout"
       requestBody: { required: true, content: { application/jsonl: { schema: { type: string } } } }
       responses:
@@ -1013,6 +1016,7 @@ paths:
                 required: [node, nodes]
                 properties:
                   node: { type: integer }
+                  world: { type: [integer, "null"], description: The number of the node's world. }
                   nodes:
                     type: array
                     items: { type: object, required: [id, http], properties: { id: { type: integer }, http: { type: string }, address: { type: string } } }
@@ -1404,7 +1408,7 @@ components:
           const: true
           description: The handler had an effect before it failed, and that stands. Absent otherwise.
         cause:
-          description: "`kept` if a key keeps this transient code as the outcome, `revoked` for a dead token or a suspended creator's, `suspended` from such a creator's object, or `cut_off` from a node that cannot hear the others. Ignore any other value."
+          description: "`kept` if a key keeps this transient code as the outcome, `revoked` for a dead token or a suspended creator's, `suspended` from such a creator's object, `other_world` from a node of another world than the request names, or `cut_off` from a node that cannot hear the others. Ignore any other value."
     Items: { type: object, additionalProperties: { type: integer, minimum: 0, maximum: 9007199254740991 } }
     Delivery:
       type: object

@@ -1,9 +1,12 @@
 """The C library's routes, watches and bounds, called through ctypes."""
 
 import ctypes
+import ctypes.util
 import json
 import os
+import signal
 import ssl
+import threading
 import time
 import unittest
 import urllib.error
@@ -291,10 +294,65 @@ class TheLibrary(unittest.TestCase):
         self.assertEqual(library.ask("POST", "/objects/north-1:stall/events/buy", " " * (1 << 20) + "{}")[0], 422)
         self.assertEqual(library.ask("GET", "/objects/cy")[0], 200)
 
-    def test_a_forked_child_gets_invalid_and_leaves_its_parent_alone(self) -> None:
-        library = self.game()
+    def test_a_forked_child_gets_invalid_and_leaves_its_parent_alone_though_that_was_polling(self) -> None:
+        library, lines = self.game(), []
+        poller = threading.Thread(target=lambda: lines.append(library.poll()))
+        poller.start()
+        time.sleep(0.2)
         if not (child := os.fork()):
-            status = library.ask("GET", "/objects/cy")[0]
+            signal.alarm(PATIENCE_MS // 1000)
+            LF.lf_cancel(library.handle, 0)
+            status, answer = library.ask("GET", "/objects/cy")
             LF.lf_close(library.handle)
-            os._exit(status != 400)
-        self.assertEqual([os.waitpid(child, 0)[1], library.ask("GET", "/objects/cy")[0]], [0, 200])
+            os._exit(status != 400 or "final" in answer)
+        ending = os.waitpid(child, 0)[1]
+        library.send(0, "GET", "/objects/cy")
+        poller.join()
+        self.assertEqual([ending, lines[0]["status"]], [0, 200])
+
+    def test_a_watch_that_the_library_refuses_still_ends_the_one_under_its_tag(self) -> None:
+        library, hall = self.game(), self.hall_in("north-twice")
+        library.send(1, "GET", f"{hall}/watch")
+        self.assertEqual(library.poll()["event"], "view")
+        library.send(1, "GET", "/watch?ids=south:hall")
+        while "status" not in library.poll():
+            pass
+        self.assertEqual(library.ask("POST", f"{hall}/events/shout", '{"args": 1}')[0], 200)
+        self.assertIsNone(library.poll(500))
+
+    def test_a_games_way_of_rounding_changes_no_number(self) -> None:
+        """Bug 11420."""
+        libm, file = ctypes.CDLL(ctypes.util.find_library("m")), self.world.file_for("operator")
+        downwards = {"x86_64": 0x400, "aarch64": 0x800000}[os.uname().machine]
+        self.assertEqual(libm.fesetround(downwards), 0)
+        try:
+            library = Library(self, file)
+            library.send(0, "PUT", "/objects/north-round:box", '{"state": {"x": 0.1}}')
+            self.assertEqual(libm.fegetround(), downwards)
+        finally:
+            libm.fesetround(0)
+        self.assertEqual(library.poll()["status"], 200)
+        self.assertEqual(self.world.operator.get("north-round:box").state, {"x": 0.1})
+
+
+class DeadShards(unittest.TestCase):
+    def test_requests_that_wait_for_other_shards_refuse_no_bystander(self) -> None:
+        """Bug 11415."""
+        with running_world("--nodes", "7") as world:
+            library = Library(self, world.cluster.file)
+            members: dict[str, set[int]] = {}
+            for region in (f"r{number}" for number in range(60)):
+                copies = Http(world.cluster.file).ask("GET", f"/objects/{region}/owner")[1]
+                members[region] = {copies["node"], *copies["followers"]}
+            # Each of these shards loses two copies, and the bystander's loses none.
+            healthy = max(
+                members, key=lambda it: len({frozenset(m) for m in members.values() if len(m - members[it]) > 1})
+            )
+            dead = {frozenset(nodes): it for it, nodes in members.items() if len(nodes - members[healthy]) > 1}
+            self.assertGreater(len(dead), 2)
+            for node in set(range(1, 8)) - members[healthy]:
+                world.cluster.kill(node, signal.SIGKILL)
+            for tag, region in enumerate(list(dead.values())[:3] * 40_000, start=1):
+                library.send(tag, "GET", f"/objects/{region}?timeout_ms=5000")
+            library.send(0, "GET", f"/objects/{healthy}?timeout_ms=60000")
+            self.assertEqual(next(line for line in library.drain(PATIENCE_MS) if line["tag"] == 0)["status"], 404)

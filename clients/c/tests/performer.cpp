@@ -3,18 +3,26 @@
 
 #include <iostream>
 #include <lanternfall.hpp>
+#include <vector>
 
 int main(int count, char **arguments) {
     CHECK(count == 2);
     auto client = lanternfall::Client::open(arguments[1]);
-    CHECK(client);
-    std::string method, path, body;
-    while (getline(std::cin, method) && getline(std::cin, path) && getline(std::cin, body)) {
-        const bool is_watch = path.find("/watch") != std::string::npos;
-        const lanternfall::Watch watch = is_watch ? client->watch(path) : lanternfall::Watch();
-        const lanternfall::Tag tag = is_watch ? watch.tag() : client->request(method, path, body);
-        const auto message = client->poll(PATIENCE_MS);
-        CHECK(message && message->tag == tag);
-        std::cout << "{\"body\":" << message->json << "}" << std::endl;
+    if (!client) return 0;
+    std::vector<lanternfall::Watch> watches;
+    for (std::string method, path, body, key; getline(std::cin, method);) {
+        if (method == "POLL") {
+            const auto message = client->poll(PATIENCE_MS);
+            CHECK(message);
+            std::cout << "{\"tag\":" << message->tag << ",\"event\":\"" << message->event << "\",\"body\":" << message->json
+                      << "}" << std::endl;
+            continue;
+        }
+        CHECK(getline(std::cin, path) && getline(std::cin, body) && getline(std::cin, key));
+        if (path.find("/watch") != std::string::npos) {
+            watches.push_back(client->watch(path));
+        } else {
+            client->request(method, path, body, key.empty() ? nullptr : key.c_str());
+        }
     }
 }

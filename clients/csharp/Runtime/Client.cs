@@ -24,6 +24,8 @@ namespace Lanternfall
 
         private readonly ClientHandle handle;
         private readonly object pollLock = new object();
+        // It is held only while a poll reads a line, and never while a handler runs, so Dispose can wait for it.
+        private readonly object lineLock = new object();
         private readonly char[] letters = new char[1024];
         private volatile bool isDisposed;
 
@@ -107,25 +109,12 @@ namespace Lanternfall
         /// <param name="most">The rest are left for the next call, so that a backlog cannot stall a tick.</param>
         public int Poll(uint waitMs = 0, int most = 10_000)
         {
-            bool isHeld = false;
-            try
+            if (isDisposed) throw new ObjectDisposedException(nameof(Client));
+            lock (pollLock)
             {
-                handle.DangerousAddRef(ref isHeld);
-                lock (pollLock)
-                {
-                    int count = 0;
-                    for (; count < most && !isDisposed; count++)
-                    {
-                        IntPtr line = Native.Poll(handle.DangerousGetHandle(), count == 0 ? waitMs : 0);
-                        if (line == IntPtr.Zero) break;
-                        Deliver(new Line(line, letters));
-                    }
-                    return count;
-                }
-            }
-            finally
-            {
-                if (isHeld) handle.DangerousRelease();
+                int count = 0;
+                for (; count < most && TryRead(count == 0 ? waitMs : 0, out Line line); count++) Deliver(line);
+                return count;
             }
         }
 
@@ -135,15 +124,29 @@ namespace Lanternfall
             List<Pending> left;
             lock (sendLock)
             {
+                bool wasOpen = !isDisposed;
                 isDisposed = true;
+                // The library refuses this at once, which wakes a poll that waits.
+                if (wasOpen) Native.Frame(handle, 0, null, 0, null, null, UIntPtr.Zero);
                 left = new List<Pending>(pending.Values);
                 pending.Clear();
             }
-            handle.Dispose();
+            lock (lineLock) handle.Dispose();
             foreach (Pending request in left)
             {
                 (request as PendingWatch)?.Cancellation.Dispose();
                 request.TrySetCanceled();
+            }
+        }
+
+        private bool TryRead(uint waitMs, out Line line)
+        {
+            lock (lineLock)
+            {
+                IntPtr text = isDisposed ? IntPtr.Zero : Native.Poll(handle.DangerousGetHandle(), waitMs);
+                line = text == IntPtr.Zero ? default : new Line(text, letters);
+                GC.KeepAlive(handle);
+                return text != IntPtr.Zero && !isDisposed;
             }
         }
 

@@ -1,6 +1,9 @@
 #nullable enable
 using System;
+using System.Collections.Generic;
+using System.IO;
 using System.Runtime.CompilerServices;
+using System.Text;
 using System.Threading.Tasks;
 
 namespace Lanternfall.Tests
@@ -51,20 +54,39 @@ namespace Lanternfall.Tests
                 "benchmark" => Benchmark.Run,
                 _ => throw new ArgumentException("There is no such part.", nameof(arguments)),
             };
-            using var client = new Client(arguments[1]);
-            part(client, arguments);
+            try
+            {
+                using var client = new Client(arguments[1]);
+                part(client, arguments);
+            }
+            catch (LanternfallException) when (part == Perform)
+            {
+                // As in C, a performer that cannot connect just ends.
+            }
         }
 
-        /// <summary>As clients/c/tests/performer.c, for the table of proxy faults.</summary>
+        /// <summary>As clients/c/tests/performer.c.</summary>
         private static void Perform(Client client, string[] arguments)
         {
-            while (Console.ReadLine() is string method && Console.ReadLine() is string path)
+            var input = new StreamReader(Console.OpenStandardInput());
+            var output = new StreamWriter(Console.OpenStandardOutput(), new UTF8Encoding(false)) { AutoFlush = true };
+            var lines = new Queue<string>();
+            void Note(int tag, string name, string json) => lines.Enqueue($"{{\"tag\":{tag},\"event\":\"{name}\",\"body\":{json}}}");
+            for (int lastTag = 0; input.ReadLine() is string method;)
             {
-                string? body = Console.ReadLine(), view = null;
-                bool isWatch = path.Contains("/watch");
-                Task<Answer> task = isWatch ? client.Watch(path, (_, data) => view ??= data) : client.Request(method, path, body);
-                client.PollUntil(() => task.IsCompleted || view != null);
-                Console.WriteLine("{\"body\":" + (view ?? task.Result.Body) + "}");
+                if (method == "POLL")
+                {
+                    client.PollUntil(() => lines.Count > 0);
+                    output.WriteLine(lines.Dequeue());
+                    continue;
+                }
+                string path = input.ReadLine()!, body = input.ReadLine()!, key = input.ReadLine()!;
+                int tag = ++lastTag;
+                Task<Answer> task = path.Contains("/watch")
+                    ? client.Watch(path, (name, data) => Note(tag, name, data))
+                    : client.Request(method, path, body, key.Length > 0 ? key : null);
+                const TaskContinuationOptions AtOnce = TaskContinuationOptions.ExecuteSynchronously | TaskContinuationOptions.OnlyOnRanToCompletion;
+                task.ContinueWith(done => Note(tag, "", done.Result.Body), AtOnce);
             }
         }
     }

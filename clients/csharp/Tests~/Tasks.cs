@@ -22,6 +22,7 @@ namespace Lanternfall.Tests
             FramesFollowTheirIds(client);
             WatchesEnd(client);
             DisposalWaitsForRequests(client, arguments[1]);
+            DisposalWaitsThoughAnotherThreadPolls(client, arguments[1]);
         }
 
         private static Task<Answer> Count(Client client) => client.Request("PATCH", Box, "{\"add\": {\"count\": 1}}");
@@ -127,6 +128,35 @@ namespace Lanternfall.Tests
             Throws<ObjectDisposedException>(() => Count(client));
             Throws<ObjectDisposedException>(() => client.Poll());
             client.Dispose();
+        }
+
+        /// <summary>Bug 11410.</summary>
+        private static void DisposalWaitsThoughAnotherThreadPolls(Client reader, string cluster)
+        {
+            var client = new Client(cluster);
+            using var isInHandler = new ManualResetEventSlim();
+            using var mayReturn = new ManualResetEventSlim();
+            _ = client.Watch(Box + "/watch", (_, _) =>
+            {
+                isInHandler.Set();
+                mayReturn.Wait();
+            });
+            var poller = new Thread(() => client.Poll(PatienceMs));
+            poller.Start();
+            isInHandler.Wait();
+            for (int count = 0; count < 2000; count++) _ = Count(client);
+            client.Dispose();
+            bool areAllSaved = Read(reader).Contains("\"count\":3002");
+            mayReturn.Set();
+            poller.Join();
+            Check(areAllSaved);
+
+            // It also ends a poll that would wait for ever.
+            client = new Client(cluster);
+            Task idle = Task.Run(() => client.Poll(uint.MaxValue));
+            Thread.Sleep(200);
+            client.Dispose();
+            Task.WaitAny(idle);
         }
     }
 }

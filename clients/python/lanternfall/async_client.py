@@ -73,9 +73,15 @@ class AsyncClient:
     """
 
     def __init__(
-        self, nodes: Sequence[str], token: str, *, timeout_s: float = 10.0, tls: ssl.SSLContext | None = None
+        self,
+        nodes: Sequence[str],
+        token: str,
+        *,
+        timeout_s: float = 10.0,
+        tls: ssl.SSLContext | None = None,
+        world: int | None = None,
     ) -> None:
-        self._transport, self._timeout_s = Transport(Nodes(nodes), token, Trust(tls)), timeout_s
+        self._transport, self._timeout_s = Transport(Nodes(nodes, world), token, Trust(tls)), timeout_s
         weakref.finalize(self, self._transport.close_soon)
 
     @classmethod
@@ -88,7 +94,8 @@ class AsyncClient:
     ) -> Self:
         """Uses the file's authority, and its token unless given another. It learns of nodes that the file lacks."""
         file = ClusterFile.read(path)
-        client = cls(file.urls, file.token if token is None else token, timeout_s=timeout_s, tls=file.tls)
+        token = file.token if token is None else token
+        client = cls(file.urls, token, timeout_s=timeout_s, tls=file.tls, world=file.world)
         client._transport.follow_cluster()
         return client
 
@@ -155,7 +162,7 @@ class AsyncClient:
     ) -> int:
         """Makes an object and returns its version."""
         body = _present(script=script, state=state, items=items, creator=creator)
-        return int((await self._change("PUT", path_of("/v1/objects/{}", id), body, key, id, may_share=True))["version"])
+        return int((await self._change("PUT", path_of("/v1/objects/{}", id), body, key, id))["version"])
 
     async def load(self, objects: Iterable[Mapping[str, Any]], *, key: str | None = None) -> int:
         """Makes many objects, each given by an `id` and the arguments of `create`, and returns how many.
@@ -192,9 +199,8 @@ class AsyncClient:
 
     async def get(self, id: str, *, max_age_ms: int | None = None, min_version: int | None = None) -> Object:
         """Reads the object afresh, or from a replica if given `max_age_ms` and the last version seen, or 0."""
-        path, bounds = path_of("/v1/objects/{}", id), _present(max_age_ms=max_age_ms, min_version=min_version)
-        request = Request("GET", path, bounds, object=id)
-        return Object.from_json(await self._run(self._transport.read(request, self._timeout_s)))
+        path = path_of("/v1/objects/{}", id)
+        return Object.from_json(await self._read(path, id, max_age_ms=max_age_ms, min_version=min_version))
 
     async def write(
         self,
@@ -237,19 +243,20 @@ class AsyncClient:
         return Mended(answer["version"], answer.get("item"))
 
     def _patch(self, id: str, body: dict[str, Any], key: str | None) -> Awaitable[Any]:
-        return self._change("PATCH", path_of("/v1/objects/{}", id), body, key, id, may_share=True)
+        return self._change("PATCH", path_of("/v1/objects/{}", id), body, key, id)
 
     async def store_top(self, id: str, store: str, limit: int, *, skip: int | None = None) -> list[StoreEntry]:
         """The keys of one of the object's stores with the highest numbers, but for the first `skip`."""
-        page = await self._read(path_of("/v1/objects/{}/stores/{}", id, store), top=limit, skip=skip)
+        page = await self._read(path_of("/v1/objects/{}/stores/{}", id, store), id, top=limit, skip=skip)
         return [StoreEntry.from_json(entry) for entry in page["entries"]]
 
     async def store_ahead(self, id: str, store: str, score: float, *, key: str | None = None) -> int:
         """Counts the store's numbers above `score`, and the equal ones that `store_top` lists before `key`."""
-        return int((await self._read(path_of("/v1/objects/{}/stores/{}", id, store), ahead=score, key=key))["ahead"])
+        path = path_of("/v1/objects/{}/stores/{}", id, store)
+        return int((await self._read(path, id, ahead=score, key=key))["ahead"])
 
     async def delete(self, id: str, *, key: str | None = None) -> None:
-        await self._change("DELETE", path_of("/v1/objects/{}", id), None, key, id, may_share=True)
+        await self._change("DELETE", path_of("/v1/objects/{}", id), None, key, id)
 
     async def send(
         self,
@@ -266,7 +273,7 @@ class AsyncClient:
         terms = offer and _present(give=offer.give, want=offer.want, lasts_ms=offer.lasts_ms)
         body = _present(args=args, avatar=avatar, offer=terms, stay=stay)
         path = path_of("/v1/objects/{}/events/{}", id, event)
-        answer = await self._change("POST", path, body, key, id, may_share=True)
+        answer = await self._change("POST", path, body, key, id)
         return Reply(answer.get("result"), answer.get("version"))
 
     async def withdraw(self, id: str, avatar: str, *, key: str | None = None) -> bool:
@@ -279,7 +286,7 @@ class AsyncClient:
     ) -> tuple[int, int]:
         """Moves items, all or nothing, and returns both objects' new versions."""
         body = {"from": from_id, "to": to_id, **_present(give=give, take=take)}
-        answer = await self._change("POST", "/v1/transfers", body, key, from_id, may_share=True)
+        answer = await self._change("POST", "/v1/transfers", body, key, from_id)
         return answer["from_version"], answer["to_version"]
 
     async def place_thing(
@@ -294,12 +301,12 @@ class AsyncClient:
     ) -> str:
         """Makes one of the avatar's unique items into a thing, and returns its id. With no region, it is worn."""
         body = _present(avatar=avatar, item=item, region=region, state=state, stay=stay)
-        return str((await self._change("POST", "/v1/things", body, key, region or avatar, may_share=True))["id"])
+        return str((await self._change("POST", "/v1/things", body, key, region or avatar))["id"])
 
     async def pack(self, id: str, *, stay: int | None = None, to: str | None = None, key: str | None = None) -> str:
         """Gives a thing's items to its owner, deletes it, and returns the name of its own item."""
         path = path_of("/v1/objects/{}/pack", id)
-        answer = await self._change("POST", path, _present(stay=stay, to=to), key, id, may_share=True)
+        answer = await self._change("POST", path, _present(stay=stay, to=to), key, id)
         return str(answer["item"])
 
     # `supply` shows where items came from and went. It is off because programs written for a release take each row's
@@ -307,7 +314,7 @@ class AsyncClient:
     async def transfers(self, id: str, *, limit: int | None = None, supply: bool = False) -> list[Transfer]:
         """The object's recent transfers, newest first. `supply` adds its mints and burns, as those with `$supply`."""
         path = path_of("/v1/objects/{}/transfers", id)
-        records = (await self._read(path, limit=limit, supply="true" if supply else None))["transfers"]
+        records = (await self._read(path, id, limit=limit, supply="true" if supply else None))["transfers"]
         return [Transfer(one["with"], one["gave"], one["got"], one["version"], one["unix_ms"]) for one in records]
 
     async def failed(self, id: str) -> list[Delivery]:
@@ -395,18 +402,19 @@ class AsyncClient:
 
     async def stay(self, avatar: str) -> Stay | None:
         """Where the avatar is, unless it is logged out."""
-        return _stay(await self._read(path_of("/v1/avatars/{}/region", avatar)))
+        return _stay(await self._read(path_of("/v1/avatars/{}/region", avatar), avatar))
 
     async def frame(
         self, region: str, number: int, positions: Mapping[str, Sequence[float]], events: Iterable[FrameEvent] = ()
     ) -> FrameResults:
         """Gives the region all its positions, and runs the events. Only the events are resent, in order."""
         head = encode({"number": number, "positions": positions})
-        checked = [(one, frames.fault_of(one)) for one in events]
-        sound = [one for one, fault in checked if fault is None]
+        copies = list(map(frames.copy_of, events))
+        sound = [one for one in copies if isinstance(one, FrameEvent)]
         sent = await self._run(frames.send(self._transport, region, head, sound, self._timeout_s))
         outcomes = iter(sent.results)
-        return FrameResults([fault or next(outcomes) for _, fault in checked], sent.positions_error)
+        results = [next(outcomes) if isinstance(one, FrameEvent) else one for one in copies]
+        return FrameResults(results, sent.positions_error)
 
     async def newest_frame(self, region: str) -> Frame:
         """Raises `stale` if the region's owner has none."""
@@ -497,8 +505,9 @@ class AsyncClient:
                 yield item
             after = page["next"]
 
-    def _read(self, path: str, **query: Any) -> Awaitable[Any]:
-        return self._run(self._transport.read(Request("GET", path, _present(**query)), self._timeout_s))
+    def _read(self, path: str, id: str | None = None, /, **query: Any) -> Awaitable[Any]:
+        """It keeps its place among the calls to `id`."""
+        return self._run(self._transport.read(Request("GET", path, _present(**query), object=id), self._timeout_s))
 
     def _change(
         self,
@@ -507,13 +516,11 @@ class AsyncClient:
         body: dict[str, Any] | bytes | None,
         key: str | None,
         id: str | None = None,
-        *,
-        may_share: bool = False,
         **query: str | None,
     ) -> Awaitable[Any]:
-        """A default key is made by the clock of `id`. With `may_share`, a batch takes the route."""
+        """It keeps its place among the calls to `id`, by whose clock a default key is made."""
         text = encode(body) if isinstance(body, dict) else body
-        request = Request(method, path, query and _present(**query), text, key, object=id if may_share else None)
+        request = Request(method, path, query and _present(**query), text, key, object=id)
         return self._run(self._transport.change(request, id, self._timeout_s))
 
     def _run(self, work: Coroutine[Any, Any, T]) -> Awaitable[T]:

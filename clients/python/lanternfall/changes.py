@@ -11,7 +11,7 @@ class _Known:
     def __init__(self) -> None:
         self._fields: dict[str, bytes] = {}
         self._items: dict[str, int] = {}
-        self._properties: dict[str, Any] = {}
+        self._properties: dict[str, bytes] = {}
 
     def complete_state(self, view: dict[str, Any]) -> None:
         is_whole = "state" in view
@@ -27,13 +27,14 @@ class _Known:
     def complete_items(self, view: dict[str, Any]) -> None:
         if "items" in view:
             self._items, self._properties = view["items"], {}
-        self._properties.update(view.get("properties", {}))
+        self._properties.update((item, marshal.dumps(it)) for item, it in view.get("properties", {}).items())
         for item, count in view.get("changed_items", {}).items():
             self._items[item] = count
             if count == 0:
                 del self._items[item]
                 self._properties.pop(item, None)
-        view.update(items=dict(self._items), properties=dict(self._properties))
+        properties = {item: marshal.loads(it) for item, it in self._properties.items()}
+        view.update(items=dict(self._items), properties=properties)
 
 
 async def with_whole_views(events: AsyncIterable[tuple[str, Any]]) -> AsyncIterator[tuple[str, Any]]:

@@ -5,6 +5,7 @@ import re
 import ssl
 from collections import deque
 from collections.abc import Mapping
+from dataclasses import dataclass
 from functools import cache
 from typing import NamedTuple
 from urllib.parse import quote, urlsplit
@@ -27,6 +28,14 @@ class Trust(NamedTuple):
 
     context: ssl.SSLContext | None
     is_clusters_own: bool = False
+
+
+@dataclass
+class World:
+    """The world that a client belongs to: the one that it was told, or else the first that has served it."""
+
+    id: str | None
+    is_given: bool
 
 
 class _Connection(NamedTuple):
@@ -53,7 +62,7 @@ class Response:
         first, *lines = head.decode("latin-1").lower().split("\r\n")
         headers = {name: value.strip() for name, _, value in (line.partition(":") for line in lines)}
         version, status, *_ = first.split(" ", 2)
-        self.status = int(status)
+        self.status, self.world = int(status), headers.get("lanternfall-world")
         self._pool, self._reader = pool, connection.reader
         self._connection: _Connection | None = connection
         self._is_chunked = "chunked" in headers.get("transfer-encoding", "")
@@ -101,8 +110,8 @@ class Response:
 class Pool:
     """The connections to one base URL, on one event loop."""
 
-    def __init__(self, url: str, trust: Trust, headers: Mapping[str, str]) -> None:
-        self._url, self._trust = urlsplit(url), trust
+    def __init__(self, url: str, trust: Trust, headers: Mapping[str, str], world: World) -> None:
+        self._url, self._trust, self._world = urlsplit(url), trust, world
         self._prefix = quote(self._url.path, safe="/%:@!$&'()*+,;=")
         self._headers = {"Host": self._url.netloc.encode("idna").decode(), **headers}
         self._server_name = self._url.hostname
@@ -110,14 +119,20 @@ class Pool:
 
     async def ask(self, method: str, target: str, headers: Mapping[str, str], body: bytes | None) -> Response:
         length = {} if method == "GET" else {"Content-Length": str(len(body or b""))}
-        lines = "".join(f"{name}: {value}\r\n" for name, value in {**self._headers, **headers, **length}.items())
         connection = self._take_idle() or await self._connect()
+        world = {"Lanternfall-World": self._world.id} if self._world.id else {}
+        all_headers = {**self._headers, **world, **headers, **length}
+        lines = "".join(f"{name}: {value}\r\n" for name, value in all_headers.items())
         try:
             connection.transport.write(
                 f"{method} {self._prefix}{target} HTTP/1.1\r\n{lines}\r\n".encode() + (body or b"")
             )
             while (response := Response(self, connection, await connection.reader.readuntil(b"\r\n\r\n"))).status < 200:
                 pass
+            if response.status == 200 and response.world:
+                self._world.id = self._world.id or response.world
+                if response.world != self._world.id:
+                    raise ConnectionError("the node is of another world")
             return response
         except BaseException:
             connection.transport.abort()

@@ -1,6 +1,7 @@
 """Sends a frame, and then sends again those of its events that have no outcome."""
 
 import asyncio
+import json
 import time
 from collections.abc import Sequence
 from dataclasses import replace
@@ -26,13 +27,13 @@ def _event_json(event: FrameEvent) -> dict[str, Any]:
     return _given(event) | ({"offer": _given(event.offer)} if event.offer else {})
 
 
-def fault_of(event: FrameEvent) -> LanternfallError | None:
-    """The outcome of an event that has no JSON form. The rest of its frame goes without it."""
+def copy_of(event: FrameEvent) -> FrameEvent | LanternfallError:
+    """A copy that the caller's next tick cannot change. An event that has no JSON form gives its outcome instead."""
     try:
-        encode(_event_json(event))
+        fields = json.loads(encode(_event_json(event)))
     except (TypeError, ValueError, RecursionError) as error:
         return FinalError("invalid", str(error), event.key)
-    return None
+    return replace(event, args=fields.get("args"), offer=event.offer and replace(event.offer, **fields["offer"]))
 
 
 def _is_open(outcome: Outcome) -> bool:
@@ -43,6 +44,13 @@ async def send(
     transport: Transport, region: str, head: bytes, events: Sequence[FrameEvent], timeout_s: float
 ) -> FrameResults:
     """`head` is the frame's JSON without its events."""
+    with transport.sending([event.key for event in events if event.key is not None]):
+        return await _send(transport, region, head, events, timeout_s)
+
+
+async def _send(
+    transport: Transport, region: str, head: bytes, events: Sequence[FrameEvent], timeout_s: float
+) -> FrameResults:
     path, deadline = path_of("/v1/regions/{}/frames", region), time.monotonic() + timeout_s
     if events and (refusal := await transport.test_token(timeout_s, is_needed=True)):
         raise UnsentError(refusal.code, refusal.message)

@@ -24,7 +24,8 @@ def lasting_key() -> str:
 def portable(key: str) -> str:
     """The key itself, or its digest if a header would not keep it whole."""
     raw = key.encode(errors="surrogatepass")
-    if len(raw) <= KEY_BYTES and not _LOST_IN_A_HEADER.search(key):
+    # Only a node can tell which spelling of a quoted key has been used.
+    if (len(raw) <= KEY_BYTES or key.startswith('"')) and not _LOST_IN_A_HEADER.search(key):
         return key
     return "sha256:" + base64.urlsafe_b64encode(hashlib.sha256(raw).digest()).rstrip(b"=").decode()
 

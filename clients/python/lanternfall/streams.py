@@ -8,9 +8,9 @@ from contextlib import suppress
 from typing import Any
 
 from .connections import Response
-from .errors import TRANSIENT, UnknownTokenError, error_in
+from .errors import TRANSIENT, SilenceError, UnknownTokenError, error_in
 from .links import BREAKS, answer_of
-from .transport import FIRST_ATTEMPT_S, STRANGERS_MAX, Transport
+from .transport import FIRST_ATTEMPT_S, Transport
 from .values import LanternfallError
 
 # Nodes send a comment each second on a quiet stream.
@@ -64,7 +64,10 @@ class Stream:
             except (LanternfallError, *BREAKS) as error:
                 self.close_soon()
                 self._check_hope(error)
-            self._url = self._transport.nodes.move_on_from(self._url)
+                if isinstance(error, (SilenceError, UnknownTokenError, *BREAKS)):
+                    self._url = self._transport.leave(self._url, error)
+                else:
+                    self._url = self._transport.nodes.after(self._url)
             await asyncio.sleep(PAUSE_S)
 
     async def _open(self) -> Response:
@@ -75,15 +78,10 @@ class Stream:
         headers = {"Last-Event-ID": self._last_id} if self._has_served else {}
         async with asyncio.timeout(min(FIRST_ATTEMPT_S, share_s)):
             pool, resumes = self._transport.pool(self._url), self._path.startswith("/v1/regions/")
-            plain = f"{self._path}?items=changed"
-            path = f"{plain}&state=changed{'&after=start' if resumes else ''}"
-            while (response := await pool.ask(method, path, headers, self._body)).status != 200:
+            path = f"{self._path}?items=changed&state=changed{'&after=start' if resumes else ''}"
+            if (response := await pool.ask(method, path, headers, self._body)).status != 200:
                 with response:
-                    error = error_in(await answer_of(response), None)
-                # A node of 0.3.0 refuses the names that it does not know.
-                if error.code != "invalid" or path == plain:
-                    raise error
-                path = plain
+                    raise error_in(await answer_of(response), None)
             return response
 
     async def _read_from(self, response: Response) -> list[Event]:
@@ -92,7 +90,7 @@ class Stream:
                 part = await response.read_some()
             if not part:
                 raise EOFError("the stream ended")
-            self._transport.note_served()
+            self._transport.note_served(self._url)
             *blocks, self._rest = (self._rest + part).split(b"\n\n")
             if events := [event for event in map(_parse, blocks) if event]:
                 self._has_served, self._deadline, self._untrusted, self._strangers = True, None, set(), 0
@@ -109,7 +107,7 @@ class Stream:
             is_hopeless = self._untrusted.issuperset(urls)
         elif isinstance(error, UnknownTokenError):
             self._strangers += 1
-            is_hopeless = self._strangers >= min(STRANGERS_MAX, len(urls))
+            is_hopeless = self._transport.are_all_strangers(error, self._strangers)
         else:
             # A dead node's streams count towards the limit for a while, the one that is being resumed among them.
             passing = TRANSIENT | {"limit"} if self._has_served else TRANSIENT

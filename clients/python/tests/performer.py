@@ -27,6 +27,9 @@ class Performer:
     async def answer(self, call: str, args: list[Any], options: dict[str, Any]) -> Any:
         if call == "together" and isinstance(self.client, AsyncClient):
             return await asyncio.gather(*(self.outcome(*one) for one in args))
+        if call == "after":
+            await asyncio.sleep(args[0] / 1000)
+            return await self.answer(args[1], args[2], dict(*args[3:]))
         if call == "together":
             with ThreadPoolExecutor(len(args)) as pool:
                 return list(pool.map(lambda one: finish(self.outcome(*one)), args))

@@ -45,12 +45,17 @@ function copyOf(value: unknown): unknown {
   return copy;
 }
 
+function frozen<T>(value: T): T {
+  if (typeof value === "object" && value !== null) Object.values(Object.freeze(value)).forEach(frozen);
+  return value;
+}
+
 /** Views share an inventory until it changes, so it is frozen. */
 function changed(last: Inventory | undefined, changes: Items, described: WorldObject["properties"]): Inventory {
   if (last && Object.keys(changes).length === 0) return last;
   const [items, properties] = [
     { ...last?.items, ...changes },
-    { ...last?.properties, ...described },
+    { ...last?.properties, ...frozen(described) },
   ];
   for (const item of Object.keys(changes).filter((item) => changes[item] === 0)) {
     delete items[item];

@@ -53,6 +53,8 @@ export interface ClientOptions {
   // `fromClusterFile` turns it on. See journal/bugs/6504-clients-know-only-the-founders.md.
   /** Whether to ask the cluster for its other nodes now and then. */
   learns_nodes?: boolean;
+  /** The only world to use, as a client file names it. The default is the first that serves the client. */
+  world?: number;
 }
 
 function stayOf({ region, stay }: { region: string | null; stay: number }): Stay | null {
@@ -95,10 +97,10 @@ export class Client {
   constructor(
     nodes: readonly string[],
     token: string,
-    { timeout_ms = 10_000, exchange = byFetch, learns_nodes = false, ...unknown }: ClientOptions = {},
+    { timeout_ms = 10_000, exchange = byFetch, learns_nodes = false, world, ...unknown }: ClientOptions = {},
   ) {
     refuseUnknown(unknown);
-    this.transport = new Transport(new Nodes(nodes, learns_nodes), token, exchange, timeout_ms);
+    this.transport = new Transport(new Nodes(nodes, learns_nodes, world), token, exchange, timeout_ms);
     this.timeoutMs = timeout_ms;
   }
 
@@ -138,13 +140,13 @@ export class Client {
   /** The keys of one of the object's stores with the highest numbers, but for the first `skip`. */
   async storeTop(id: string, store: string, limit: number, query: { skip?: number } = {}): Promise<StoreEntry[]> {
     const path = route`/objects/${id}/stores/${store}`;
-    return (await this.read<{ entries: StoreEntry[] }>(path, { ...query, top: limit })).entries;
+    return (await this.read<{ entries: StoreEntry[] }>(path, { ...query, top: limit }, id)).entries;
   }
 
   /** Counts the store's numbers above `score`, and the equal ones that `storeTop` lists before `key`. */
   async storeAhead(id: string, store: string, score: number, query: { key?: string } = {}): Promise<number> {
     const path = route`/objects/${id}/stores/${store}`;
-    return (await this.read<{ ahead: number }>(path, { ...query, ahead: score })).ahead;
+    return (await this.read<{ ahead: number }>(path, { ...query, ahead: score }, id)).ahead;
   }
 
   async delete(id: string, { key, ...unknown }: Keyed = {}): Promise<void> {
@@ -228,7 +230,7 @@ export class Client {
   // Turn it on to audit an inventory. Not measured.
   /** The object's recent transfers, newest first. With `supply`, its mints and burns too. */
   async transfers(id: string, query: { limit?: number; supply?: boolean } = {}): Promise<Transfer[]> {
-    return (await this.read<{ transfers: Transfer[] }>(route`/objects/${id}/transfers`, query)).transfers;
+    return (await this.read<{ transfers: Transfer[] }>(route`/objects/${id}/transfers`, query, id)).transfers;
   }
 
   /** What has failed for good at the object, and then what is still being retried. */
@@ -326,12 +328,12 @@ export class Client {
     { key, ...rest }: { from?: string | null } & InStay & Keyed = {},
   ): Promise<Stay | null> {
     const request = { method: "PUT", path: route`/avatars/${avatar}/region`, body: encode({ region, ...rest }), key };
-    return stayOf(await this.change(request, avatar));
+    return stayOf(await this.change({ ...request, object: avatar }));
   }
 
   /** Where the avatar is, unless it is logged out. */
   async stay(avatar: string): Promise<Stay | null> {
-    return stayOf(await this.read(route`/avatars/${avatar}/region`));
+    return stayOf(await this.read(route`/avatars/${avatar}/region`, undefined, avatar));
   }
 
   /** Sends all of a region's positions, and its events. Only the events are ever sent again, in order. */
@@ -344,7 +346,9 @@ export class Client {
     refuseUnknown(unknown);
     // The caller's next step may change both while the keys are being made.
     const [head, copies] = [encode({ number, positions }), events.map(copyOf)];
-    const sent = await this.sendFrame(region, head, copies.filter(isEvent));
+    const sound = copies.filter(isEvent);
+    const ownKeys = sound.flatMap(({ key }) => key ?? []);
+    const sent = await this.transport.sending(ownKeys, () => this.sendFrame(region, head, sound));
     let next = 0;
     return { ...sent, results: copies.map((it) => (isEvent(it) ? sent.results[next++] : it)) };
   }
@@ -394,7 +398,7 @@ export class Client {
   async withdraw(id: string, avatar: string, { key, ...unknown }: Keyed = {}): Promise<boolean> {
     refuseUnknown(unknown);
     const request = { method: "DELETE", path: route`/objects/${id}/offers/${avatar}`, key };
-    return (await this.change<{ withdrawn: boolean }>(request, id)).withdrawn;
+    return (await this.change<{ withdrawn: boolean }>({ ...request, object: id })).withdrawn;
   }
 
   /** Makes `source` the script's code, and returns its hash. With `replaces`, that hash must be the current one. */
@@ -435,10 +439,8 @@ export class Client {
   // Turn it on if the script needs its `_init`, or to give up a failed start.
   /** Gives an object another script, and returns its new version. */
   async setScript(id: string, script: string, { key, ...rest }: { init?: boolean } & Keyed = {}): Promise<number> {
-    return this.versionAfter(
-      { method: "PUT", path: route`/objects/${id}/script`, body: encode({ script, ...rest }), key },
-      id,
-    );
+    const path = route`/objects/${id}/script`;
+    return this.versionAfter({ method: "PUT", path, body: encode({ script, ...rest }), key, object: id });
   }
 
   /** For operators. */
@@ -482,8 +484,8 @@ export class Client {
     return withWholeViews(this.transport.events({ ...request, query }, signal));
   }
 
-  private change<Answer>(request: Request, id?: string): Promise<Answer> {
-    return this.transport.call("change", request, id);
+  private change<Answer>(request: Request): Promise<Answer> {
+    return this.transport.call("change", request);
   }
 
   /** One request does only so many. The first one's key keeps the last number, and later ones go under `KEY#N`. */
@@ -524,7 +526,7 @@ export class Client {
     );
   }
 
-  private async versionAfter(request: Request, id?: string): Promise<number> {
-    return (await this.change<{ version: number }>(request, id)).version;
+  private async versionAfter(request: Request): Promise<number> {
+    return (await this.change<{ version: number }>(request)).version;
   }
 }

@@ -9,6 +9,8 @@ export interface Outgoing {
 
 export interface Incoming {
   status: number;
+  /** The header `Lanternfall-World`. */
+  world?: string;
   text: AsyncIterable<string>;
 }
 
@@ -19,8 +21,8 @@ export class NotSent extends Error {}
 
 export const byFetch: Exchange = async (url, request) => {
   // A browser makes a request wait for an equal one that it might cache, and a stream never ends.
-  const { status, body } = await fetch(url, { ...request, redirect: "error", cache: "no-store" });
-  return { status, text: textOf(body) };
+  const { status, headers, body } = await fetch(url, { ...request, redirect: "error", cache: "no-store" });
+  return { status, world: headers.get("lanternfall-world") ?? undefined, text: textOf(body) };
 };
 
 async function* textOf(body: Response["body"]): AsyncGenerator<string> {

@@ -37,8 +37,10 @@ export function keyOfLoad(given = lastingKey()): { key: string; round: number; a
   return { key, round: Number(round), after: (isRefused) => (isRefused ? `lf2-${Number(round) + 1}-${key}` : given) };
 }
 
+/** A quoted key goes whole at any length, since only a node can tell which of its spellings has been used. */
 const fitsAHeader = (key: string): boolean =>
-  !/[^\t -~\x80-\uffff]|^[ \t]|[ \t]$/.test(key) && new TextEncoder().encode(key).length <= KEY_BYTES;
+  !/[^\t -~\x80-\uffff]|^[ \t]|[ \t]$/.test(key) &&
+  (key[0] === '"' || new TextEncoder().encode(key).length <= KEY_BYTES);
 
 export function checkKey(key: unknown): string {
   const text = checkText("a key", key);

@@ -15,6 +15,7 @@ interface ClusterFile {
   nodes: { http: string }[];
   token: string;
   ca?: string | null;
+  world?: number;
 }
 
 /** Uses the file's authority, and its token unless given another. It learns of nodes that the file lacks. */
@@ -29,6 +30,7 @@ export async function fromClusterFile(
     timeout_ms,
     exchange: byNode(cluster.ca ?? undefined),
     learns_nodes: true,
+    world: cluster.world,
   });
 }
 
@@ -48,9 +50,10 @@ function byNode(ca: string | undefined): Exchange {
         if (socket.connecting) socket.once(isSecure ? "secureConnect" : "connect", () => (isConnected = true));
         else isConnected = true;
       });
-      request.on("response", (response) =>
-        resolve({ status: response.statusCode ?? 0, text: response.setEncoding("utf8") }),
-      );
+      request.on("response", (response) => {
+        const world = response.headers["lanternfall-world"]?.toString();
+        resolve({ status: response.statusCode ?? 0, world, text: response.setEncoding("utf8") });
+      });
       request.on("error", (cause) => reject(isConnected ? cause : new NotSent(cause.message, { cause })));
       // With a string for its body, Node.js would write the headers as UTF-8 too, and so change the key.
       request.end(body === undefined ? undefined : Buffer.from(body));

@@ -3,6 +3,8 @@
 /** A client that is in use asks for the list this often, or less often if the list is long. */
 const LEARN_MS_MIN = 2000;
 const LEARN_MS_PER_NODE = 50;
+/** A node that was silent is passed over for this long. */
+const SHUNNED_MS = 30_000;
 
 const anyOf = (urls: readonly string[]): string => urls[Math.floor(Math.random() * urls.length)];
 
@@ -14,21 +16,52 @@ function checkBaseUrl(url: unknown): string {
 export class Nodes {
   urls: string[];
   preferred: string;
+  /** The world that the client belongs to: the one that it was told, or else the first that has served it. */
+  world?: string;
   private learnAt: number;
   private listed = new Set<string>();
+  private readonly shunnedUntil = new Map<string, number>();
+  private readonly ofOtherWorlds = new Set<string>();
 
-  constructor(urls: readonly string[], learns: boolean) {
+  constructor(
+    urls: readonly string[],
+    learns: boolean,
+    private readonly givenWorld?: number,
+  ) {
     this.urls = (urls.length > 0 ? urls : [""]).map(checkBaseUrl);
     this.preferred = anyOf(this.urls);
     this.learnAt = learns ? 0 : Infinity;
+    this.world = givenWorld?.toString();
   }
 
-  /** Many calls can fail at one node together, and must not skip the next. */
-  moveOnFrom(url: string): string {
+  /** The next node that has not lately been silent. If all have, each gets its turn. */
+  after(url: string): string {
     if (!this.urls.includes(url)) return this.preferred;
-    const next = this.urls[(this.urls.indexOf(url) + 1) % this.urls.length];
-    if (this.preferred === url) this.preferred = next;
-    return next;
+    const [at, now] = [this.urls.indexOf(url) + 1, performance.now()];
+    const inTurn = [...this.urls.slice(at), ...this.urls.slice(0, at)];
+    return inTurn.find((it) => (this.shunnedUntil.get(it) ?? 0) <= now) ?? inTurn[0];
+  }
+
+  /** For a node that is silent, or of no use to any call. Many calls can say so, and must not skip the next. */
+  moveOnFrom(url: string): string {
+    this.shunnedUntil.set(url, performance.now() + SHUNNED_MS);
+    if (this.preferred === url) this.preferred = this.after(url);
+    return this.preferred;
+  }
+
+  noteServed(url: string): void {
+    this.shunnedUntil.delete(url);
+    this.ofOtherWorlds.delete(url);
+  }
+
+  /** Says whether another world has taken every address. A client that was told no world then goes on there. */
+  noteOtherWorld(url: string): boolean {
+    this.ofOtherWorlds.add(url);
+    if ((this.givenWorld ?? null) !== null || !this.urls.every((it) => this.ofOtherWorlds.has(it))) return false;
+    this.world = undefined;
+    this.ofOtherWorlds.clear();
+    this.shunnedUntil.clear();
+    return true;
   }
 
   /** Says so once in each period. */

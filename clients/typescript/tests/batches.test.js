@@ -103,8 +103,8 @@ for (const [name, start] of Object.entries(OVERLAPPING_PERFORMERS)) {
     final: true,
   });
   for (const [who, meddle] of Object.entries({
-    "a node of 0.3.0": () => [404, NO_ROUTE],
-    "a balancer that has first tried a newer node": (pass) => pass().then(() => [404, NO_ROUTE]),
+    "a proxy that knows no such route": () => [404, NO_ROUTE],
+    "a balancer that has passed it on all the same": (pass) => pass().then(() => [404, NO_ROUTE]),
     "a proxy that allows only some routes": () => [403, "<h1>Forbidden</h1>"],
   })) {
     test(`${name} sends its calls alone when ${who} refuses a batch`, async (t) => {
@@ -113,10 +113,7 @@ for (const [name, start] of Object.entries(OVERLAPPING_PERFORMERS)) {
         ...resultsOf(await ask("together", counts(id, 20))),
         ...resultsOf(await ask("together", counts(id, 20))),
       ];
-      assert.deepEqual(
-        results.sort((one, other) => one - other),
-        upTo(40),
-      );
+      assert.deepEqual(results, upTo(40));
       assert.deepEqual([paths.filter((it) => it === "/v1/batch").length, (await world.get(id)).state.n], [1, 40]);
     });
   }

@@ -1,8 +1,9 @@
-// One list of cases, which the TypeScript, Python and Rust clients must all pass. Each has a cluster of its own.
+// One list of cases, which the clients in every language must pass. Each has a cluster of its own.
 
 import assert from "node:assert/strict";
 import { after, before, describe, test } from "node:test";
-import { startCluster } from "./cluster.js";
+import { fileWith, startCluster } from "./cluster.js";
+import { ENGINE_CLIENTS } from "./engine-performers.js";
 import { PERFORMERS } from "./performers.js";
 
 const SHOP = `return {
@@ -224,6 +225,70 @@ const CASES = {
     await assert.rejects(moss("top", [], { seconds: 61 }), { code: "limit" });
   },
 
+  async "a long key means the same in quotes"({ ask, world }) {
+    await ask("create", ["q:box"], { state: { n: 0 } });
+    for (const [at, key] of ["k".repeat(255), "k".repeat(400)].entries()) {
+      for (const spelling of [`"${key}"`, key]) await ask("write", ["q:box"], { add: { n: 1 }, key: spelling });
+      await world.write("q:box", { add: { n: 1 }, key: `"${key}"` });
+      assert.equal((await ask("get", ["q:box"])).state.n, at + 1);
+    }
+  },
+
+  async "a client whose file names another world changes nothing here"({ as, world, token }) {
+    await world.create("o:box", { state: { n: 0 } });
+    const own = (await world.read("/v1/nodes")).world;
+    await (
+      await as(token, { world: own })
+    )("write", ["o:box"], { add: { n: 1 } });
+    await assert.rejects((await as(token, { world: own + 1 }))("write", ["o:box"], { add: { n: 1 } }));
+    assert.equal((await world.get("o:box")).state.n, 1);
+  },
+
+  async "overlapping calls of every kind start in order"({ ask, world, language }) {
+    // Threads make their calls in no order.
+    if (language === "Python") return;
+    await Promise.all([world.create("p:shop", { script: "shop" }), world.create("pam")]);
+    const { number: stay } = await world.place("pam", "p");
+    for (let round = 0; round < 10; round += 1) {
+      const [, , read, , withdrawn, saved] = await ask("together", [
+        ["mend", ["p:shop"], { set: { n: -1 }, stores: { notes: { round } } }],
+        ["write", ["p:shop"], { set: { n: round } }],
+        ["get", ["p:shop"]],
+        ["send", ["p:shop", "echo"], { avatar: "pam", offer: { ...OFFER, lasts_ms: 60_000 } }],
+        ["withdraw", ["p:shop", "pam"]],
+        ...(round === 9
+          ? [
+              ["write", ["pam"], { set: { x: 1 }, stay }],
+              ["place", ["pam", "elsewhere"], { stay }],
+            ]
+          : []),
+      ]);
+      assert.deepEqual([read.answer.state.n, withdrawn.answer, saved?.error], [round, true, undefined]);
+    }
+  },
+
+  async "each view of a watch is the object as a read gives it"({ ask, world }) {
+    await world.create("vi");
+    const { item } = await world.mend("vi", { mint_unique: { name: "sofa", properties: { script: "shop" } } });
+    const id = await world.placeThing("vi", item, { region: "v", state: { cloth: "x".repeat(400) } });
+    await ask("watch", [id]);
+    await ask("next");
+    for (const set of [{ x: 1 }, { $$vector: "north" }, { x: 2 }, { $$vector: null }, { x: null }]) {
+      await world.write(id, { set });
+      const [{ object }, read] = [await nextOf(ask, "view"), await world.get(id)];
+      assert.deepEqual([object.owner, object.state], ["vi", read.state]);
+    }
+  },
+
+  async "a second watch begins with every change that has been acknowledged"({ ask, world }) {
+    await world.create("s:box");
+    for (let n = 0; n < 20; n += 1) {
+      await ask("write", ["s:box"], { set: { n } });
+      await ask("watch", ["s:box"]);
+      assert.equal((await nextOf(ask, "view")).object.state.n, n);
+    }
+  },
+
   // This one comes last, since it leaves the cluster short of a node.
   async "purchases and a watch come through the owner's death"({ ask, world, signal }) {
     await ask("create", ["z:shop"], { script: "shop", items: { apple: 20 } });
@@ -239,7 +304,8 @@ const CASES = {
   },
 };
 
-for (const [language, performer] of Object.entries(PERFORMERS)) {
+const engines = ENGINE_CLIENTS && Object.entries(ENGINE_CLIENTS).map(([language, { start }]) => [language, start]);
+for (const [language, performer] of engines ?? Object.entries(PERFORMERS)) {
   describe(language, () => {
     let cluster, stop;
     before(async () => {
@@ -249,8 +315,8 @@ for (const [language, performer] of Object.entries(PERFORMERS)) {
     after(() => stop());
     for (const [name, run] of Object.entries(CASES)) {
       test(name, { timeout: 60_000 }, async (scope) => {
-        const as = (token) => performer(scope, cluster.file, token);
-        await run({ ...cluster, as, ask: await as(cluster.token) });
+        const as = (token, more) => performer(scope, more ? fileWith(scope, cluster.file, more) : cluster.file, token);
+        await run({ ...cluster, language, as, ask: await as(cluster.token) });
       });
     }
   });

@@ -4,7 +4,7 @@ import assert from "node:assert/strict";
 import { execFileSync, spawn } from "node:child_process";
 import { randomInt } from "node:crypto";
 import { once } from "node:events";
-import { existsSync, mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
+import { cpSync, existsSync, mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
 import { createServer } from "node:http";
 import { tmpdir } from "node:os";
 import { dirname, join } from "node:path";
@@ -22,15 +22,28 @@ export const newFolder = () => mkdtempSync(join(tmpdir(), "lanternfall-client-")
 export const ownAddress = () => `127.${randomInt(1, 255)}.${randomInt(256)}.${randomInt(1, 255)}`;
 
 /** A cluster file that names these URLs as its nodes. */
-export function fileFor(scope, token, ...urls) {
+export const fileFor = (scope, token, ...urls) => fileOf(scope, { token, nodes: urls.map((http) => ({ http })) });
+
+/** A copy of a cluster file, with other fields. */
+export const fileWith = (scope, file, fields) =>
+  fileOf(scope, { ...JSON.parse(readFileSync(file, "utf8")), ...fields });
+
+function fileOf(scope, fields) {
   const file = join(newFolder(), "cluster.json");
   scope.after(() => rmSync(dirname(file), { recursive: true }));
-  writeFileSync(file, JSON.stringify({ token, nodes: urls.map((http) => ({ http })) }));
+  writeFileSync(file, JSON.stringify(fields));
   return file;
 }
 
 /** It runs until the test or file whose `after` is given ends. */
 export const startCluster = (scope, ...options) => startIn(newFolder(), scope, options);
+
+/** Another world that takes the same tokens, as the rehearsal of a restore does. */
+export function startTwin(scope, of) {
+  const [folder, credentials] = [newFolder(), ".lanternfall/credentials"];
+  cpSync(join(of.folder, credentials), join(folder, credentials), { recursive: true });
+  return startIn(folder, scope, ["--nodes", "4"]);
+}
 
 /** The world that `lanternfall demo` leaves. */
 export function startDemo(scope) {

@@ -9,6 +9,8 @@ export function faceOf(client) {
     );
   async function ask(call, args = [], options = {}) {
     if (call === "next") return (await stream.next()).value;
+    if (call === "after")
+      return new Promise((resolve) => setTimeout(resolve, args[0])).then(() => ask(...args.slice(1)));
     if (call === "together") return Promise.all(args.map(outcomeOf));
     const answer = await client[call.replace(/_(.)/g, (_, letter) => letter.toUpperCase())](...args, options);
     if (!answer?.[Symbol.asyncIterator]) return answer;

@@ -1,5 +1,6 @@
 // Gives the clients one face: `ask(call, args, options)`. A call that makes a stream is followed by `ask("next")`.
-// `ask("together", calls)` begins an HTTP client's calls at once, and gives `{ answer }` or `{ error }` for each.
+// `ask("together", calls)` begins calls at once, and gives `{ answer }` or `{ error }` for each.
+// Among those, `["after", [ms, ...call]]` begins a call later.
 
 import { execFile, spawn } from "node:child_process";
 import { dirname, join } from "node:path";

@@ -62,14 +62,3 @@ test("a stream resumes with only what changed, and a reader's changes to one vie
   await stream.return();
   hangUp();
 });
-
-test("a stream does without changed fields and cursors at a node of 0.3.0", async (t) => {
-  const old = await serve(t, ({ url }, response) => {
-    if (url.endsWith("/watch?items=changed")) return response.write('event: synced\ndata: {"region":"hall"}\n\n');
-    response.writeHead(400, { "Content-Type": "application/json" });
-    response.end(JSON.stringify({ error: { code: "invalid", message: "this route takes no `state`" } }));
-  });
-  const stream = new Client([old], "token").watchRegion("hall");
-  assert.deepEqual(await untilSynced(stream), []);
-  await stream.return();
-});

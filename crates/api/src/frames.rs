@@ -1,6 +1,6 @@
 //! A region's positions and events in one request, and the questions that settle its doubtful events.
 
-use crate::{Order, Parsed, Parts, Refusal, parse_object, unexpected, without_bom};
+use crate::{Order, Parsed, Parts, Refusal, parse_envelope, parse_object, unexpected, without_bom};
 use lanternfall_client::{Call, keys};
 use lanternfall_model::presence::check_bare;
 use lanternfall_model::protocol::{Key, Op, Outcome, Reply};
@@ -24,11 +24,7 @@ struct FrameBody<'a> {
 impl FrameBody<'_> {
     fn parse(text: &str) -> Result<FrameBody<'_>, Error> {
         let invalid = |cause: String| Code::Invalid.because(format!("the request's body is not valid: {cause}"));
-        // Serde would also fill a struct from a list.
-        if !text.trim_start().starts_with('{') {
-            return Err(invalid("expected a JSON object".into()));
-        }
-        let body: FrameBody = serde_json::from_str(text).map_err(|cause| invalid(cause.to_string()))?;
+        let body: FrameBody = parse_envelope(text.as_bytes()).map_err(|cause| invalid(cause.to_string()))?;
         if body.number > limits::COUNT_END {
             return Err(invalid(format!("a frame's number can be at most {}", limits::COUNT_END)));
         }

@@ -16,8 +16,8 @@ pub mod watch;
 
 pub use axum::http::{Method, StatusCode, Uri};
 pub use parts::{
-    Parts, check_timeout_ms, checked_region, page_size, parse_body, parse_object, parse_query, timeout_ms_of,
-    without_bom,
+    Parts, check_timeout_ms, checked_region, page_size, parse_body, parse_envelope, parse_object, parse_query,
+    timeout_ms_of, without_bom,
 };
 pub use refusal::{Refusal, require, status_of, unexpected};
 

@@ -57,12 +57,19 @@ pub fn without_bom(bytes: &[u8]) -> &[u8] {
     bytes.strip_prefix(BOM).unwrap_or(bytes)
 }
 
-/// Serde would also fill a struct from a list, by position.
 pub fn parse_object<T: DeserializeOwned>(text: &[u8]) -> serde_json::Result<T> {
-    if !text.trim_ascii_start().starts_with(b"{") {
-        return Err(serde::de::Error::custom("expected a JSON object"));
-    }
-    lanternfall_model::whole::parse_json(text)
+    check_is_object(text).and_then(|()| lanternfall_model::whole::parse_json(text))
+}
+
+/// For an object that carries other requests as raw text. Their numbers are checked when each of them is parsed.
+pub fn parse_envelope<'a, T: Deserialize<'a>>(text: &'a [u8]) -> serde_json::Result<T> {
+    check_is_object(text).and_then(|()| serde_json::from_slice(text))
+}
+
+/// Serde would also fill a struct from a list, by position.
+fn check_is_object(text: &[u8]) -> serde_json::Result<()> {
+    let is_object = text.trim_ascii_start().starts_with(b"{");
+    if is_object { Ok(()) } else { Err(serde::de::Error::custom("expected a JSON object")) }
 }
 
 /// The deadline that any request may give in its query.

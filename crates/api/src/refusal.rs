@@ -22,7 +22,7 @@ impl From<Error> for Refusal {
 
 pub fn status_of(error: &Error) -> StatusCode {
     match error.code {
-        Code::Denied if *error.cause() == Cause::Revoked => StatusCode::UNAUTHORIZED,
+        Code::Denied if matches!(error.cause(), Cause::Revoked | Cause::OtherWorld) => StatusCode::UNAUTHORIZED,
         Code::Invalid => StatusCode::BAD_REQUEST,
         Code::Denied => StatusCode::FORBIDDEN,
         Code::NotFound => StatusCode::NOT_FOUND,

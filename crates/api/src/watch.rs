@@ -5,7 +5,7 @@ use lanternfall_client::{Client, Progress, RegionNews, RegionStream, RegionUpdat
 use lanternfall_model::changes::{Bases, Earlier};
 use lanternfall_model::items::SentInventories;
 use lanternfall_model::protocol::ObjectView;
-use lanternfall_model::{Code, Error, Name, Packed, Principal};
+use lanternfall_model::{Code, Error, Name, Packed, Principal, is_like_vector_key, things};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 use std::borrow::Cow;
@@ -86,6 +86,8 @@ struct ShortView<'a> {
     script: &'a Option<Name>,
     creator: &'a Name,
     #[serde(skip_serializing_if = "Option::is_none")]
+    owner: Option<&'a str>,
+    #[serde(skip_serializing_if = "Option::is_none")]
     state: Option<&'a Packed>,
     #[serde(skip_serializing_if = "Option::is_none")]
     changed_fields: Option<&'a Packed>,
@@ -117,6 +119,11 @@ fn compare_fields<'a>(old: &'a Packed, new: &Packed) -> (Packed, Vec<Cow<'a, str
     (changed, removed.into_iter().chain(olds).map(|(name, _)| String::from_utf8_lossy(name)).collect())
 }
 
+/// Whether JSON spells each field's name in one way, whatever other fields go with it, and spells no two alike.
+fn has_plain_names(state: &Packed) -> bool {
+    state.fields().all(|(name, _)| str::from_utf8(name).is_ok_and(|name| !is_like_vector_key(name)))
+}
+
 impl<W: Writer> Narrator<W> {
     pub fn new(writer: W, holder: Principal, form: &Form) -> Narrator<W> {
         let inventories = (form.items == Extent::Changed).then(SentInventories::default);
@@ -131,27 +138,32 @@ impl<W: Writer> Narrator<W> {
         }
         let mut view = visible_to(&self.holder, view.clone());
         let old_state = match self.states.as_mut().map(|states| states.exchange(&view)) {
-            Some(Earlier::View(_, body)) => Some(body.state),
+            Some(Earlier::View(_, body)) if has_plain_names(&body.state) && has_plain_names(&view.state) => {
+                Some(body.state)
+            }
             _ => None,
         };
         let items_since = self.inventories.as_mut().and_then(|it| it.shorten(&view.id, view.version, &mut view.items));
         if old_state.is_none() && items_since.is_none() {
             return None;
         }
-        let (changed_fields, removed) = old_state.as_ref().map(|old| compare_fields(old, &view.state)).unzip();
-        let counts = view.items.counts().0;
+        // Every field is named, so that a new one cannot be left out.
+        let ObjectView { id, script, creator, state, items, version, age_ms } = &view;
+        let (changed_fields, removed) = old_state.as_ref().map(|old| compare_fields(old, state)).unzip();
+        let counts = items.counts().0;
         let short = ShortView {
-            id: &view.id,
-            script: &view.script,
-            creator: &view.creator,
-            state: changed_fields.is_none().then_some(&view.state),
+            id,
+            script,
+            creator,
+            owner: things::owner_of(id),
+            state: changed_fields.is_none().then_some(state),
             changed_fields: changed_fields.as_ref(),
             removed_fields: removed.unwrap_or_default(),
             items: items_since.is_none().then_some(&counts),
             changed_items: items_since.is_some().then_some(&counts),
-            properties: Some(view.items.properties()).filter(Packed::has_fields),
-            version: view.version,
-            age_ms: view.age_ms,
+            properties: Some(items.properties()).filter(Packed::has_fields),
+            version: *version,
+            age_ms: *age_ms,
         };
         Some(self.writer.event("view", &short))
     }

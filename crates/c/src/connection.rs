@@ -3,17 +3,32 @@
 use crate::inbox::{Arguments, Command, Inbox, Job};
 use crate::outbox::{self, Outbox, Reader};
 use crate::{lock, process, worker};
-use lanternfall_client::ClusterFile;
+use lanternfall_client::{ClusterFile, inherited};
 use lanternfall_model::{Code, Error};
+use std::sync::atomic::{AtomicPtr, Ordering};
 use std::sync::{Arc, Mutex};
-use std::{ffi::c_char, thread::JoinHandle, time::Duration};
+use std::{ffi::c_char, ptr, thread::JoinHandle, time::Duration};
 
 pub struct Connection {
     inbox: Arc<Inbox>,
+    answers: Answers,
+    /// Those of the latest forked child that has used the connection. They are never freed.
+    childs_answers: AtomicPtr<Answers>,
+    worker: JoinHandle<()>,
+}
+
+/// One process's way to its answers. A child must leave its parent's alone, since their locks may have been held at the fork.
+struct Answers {
     outbox: Outbox,
     reader: Mutex<Reader>,
-    worker: JoinHandle<()>,
     forks: u32,
+}
+
+impl Answers {
+    fn new() -> Answers {
+        let (outbox, reader) = outbox::open();
+        Answers { outbox, reader: Mutex::new(reader), forks: process::forks() }
+    }
 }
 
 /// Takes a cluster file's text, or its path.
@@ -28,36 +43,47 @@ fn read_cluster(text_or_path: &str) -> Result<ClusterFile, Error> {
 impl Connection {
     pub fn open(cluster: &str) -> Result<Connection, Error> {
         process::count_forks();
-        let inbox = Arc::<Inbox>::default();
-        let (outbox, reader) = outbox::open();
-        let worker = worker::start(read_cluster(cluster)?, inbox.clone(), outbox.clone())?;
-        Ok(Connection { inbox, outbox, reader: Mutex::new(reader), worker, forks: process::forks() })
+        let (inbox, answers) = (Arc::<Inbox>::default(), Answers::new());
+        let worker = worker::start(read_cluster(cluster)?, inbox.clone(), answers.outbox.clone())?;
+        Ok(Connection { inbox, answers, childs_answers: AtomicPtr::new(ptr::null_mut()), worker })
     }
 
     /// A forked child has its parent's memory, but not the thread that does the work.
     fn is_inherited(&self) -> bool {
-        process::forks() != self.forks
+        process::forks() != self.answers.forks
     }
 
-    /// `copy` takes the caller's arguments, unless too many answers are unpolled.
+    fn own_answers(&self) -> &Answers {
+        while self.is_inherited() {
+            let latest = self.childs_answers.load(Ordering::Acquire);
+            // SAFETY: it is null, or comes from a box that is never freed.
+            if let Some(own) = unsafe { latest.as_ref() }.filter(|answers| answers.forks == process::forks()) {
+                return own;
+            }
+            let new = Box::into_raw(Box::new(Answers::new()));
+            _ = self.childs_answers.compare_exchange(latest, new, Ordering::AcqRel, Ordering::Acquire);
+        }
+        &self.answers
+    }
+
+    /// `copy` takes the caller's arguments.
     pub fn send(&self, tag: u64, copy: impl FnOnce(&mut Arguments) -> Result<Job, Error>) {
-        if !self.outbox.admit(tag) {
-            return;
+        if !self.is_inherited() {
+            self.inbox.post(|arguments| Command::Start(tag, arguments.check_room().and_then(|()| copy(arguments))));
+        } else if self.own_answers().outbox.admit(tag) {
+            self.own_answers().outbox.responder(tag).fail(inherited());
         }
-        if self.is_inherited() {
-            let error = Code::Invalid.because("this client is from before a fork: open one in each process");
-            return self.outbox.responder(tag).fail(error);
-        }
-        self.inbox.post(|arguments| Command::Start(tag, arguments.check_room().and_then(|()| copy(arguments))));
     }
 
     pub fn cancel(&self, tag: u64) {
-        self.inbox.post(|_| Command::EndCancel(self.outbox.cancel(tag)));
+        if !self.is_inherited() {
+            self.inbox.post(|_| Command::EndCancel(self.answers.outbox.cancel(tag)));
+        }
     }
 
     /// The line is good until the next poll.
     pub fn poll(&self, wait: Duration) -> Option<*const c_char> {
-        lock(&self.reader).poll(wait).map(|line| line.as_ptr().cast())
+        lock(&self.own_answers().reader).poll(wait).map(|line| line.as_ptr().cast())
     }
 
     /// Waits for the requests that are under way.
@@ -66,7 +92,7 @@ impl Connection {
             return std::mem::forget(self);
         }
         // The reader's streams hold the client open.
-        drop(self.reader);
+        drop(self.answers.reader);
         self.inbox.post(|_| Command::Close);
         _ = self.worker.join();
     }

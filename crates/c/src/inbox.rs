@@ -32,7 +32,7 @@ pub enum Job {
 }
 
 pub enum Command {
-    /// With the request's tag. Its answer has room in the outbox.
+    /// With the request's tag.
     Start(u64, Result<Job, Error>),
     /// Every watch that was asked for before this cancel has been seen.
     EndCancel(Cancel),

@@ -7,6 +7,7 @@
 #![expect(unsafe_code, reason = "C passes raw pointers")]
 
 mod connection;
+mod floats;
 mod frames;
 mod inbox;
 mod lines;
@@ -36,8 +37,9 @@ fn text<'a>(what: &str, bytes: &'a [u8]) -> Result<&'a str, Error> {
     str::from_utf8(bytes).map_err(|_| Code::Invalid.because(format!("{what} is not valid text in UTF-8")))
 }
 
-/// No panic may unwind into C.
+/// No panic may unwind into C, and no game's settings for floating point may apply here.
 fn guarded<T>(work: impl FnOnce() -> T) -> Option<T> {
+    let _settings = floats::use_defaults();
     catch_unwind(AssertUnwindSafe(work)).ok()
 }
 
@@ -91,7 +93,14 @@ pub unsafe extern "C" fn lf_request(
         let [method, path, body] = [method, path, body].map(|text| into.add_text(text));
         Ok(Job::Request { method, path, body, key: bytes(key).map(|key| into.add_text(key)) })
     };
-    guarded(|| unsafe { connection.as_ref() }.map(|connection| connection.send(tag, copy)));
+    let send = |connection: &Connection| {
+        // An earlier watch under this tag ends even if this one is refused.
+        if unsafe { bytes(path) }.is_some_and(requests::is_watch) {
+            connection.cancel(tag);
+        }
+        connection.send(tag, copy)
+    };
+    guarded(|| unsafe { connection.as_ref() }.map(send));
 }
 
 unsafe fn array<'a, T>(what: &str, pointer: *const T, count: usize) -> Result<&'a [T], Error> {

@@ -16,7 +16,7 @@ use std::task::{Context, Poll, Wake, Waker};
 use std::time::{Duration, Instant};
 use std::{collections::VecDeque, ops::Range};
 
-/// Requests whose answers have not been polled, whether or not those have come.
+/// Answers that have come, and have not been polled. The session bounds the requests under way, shard by shard.
 const UNPOLLED: usize = 100_000;
 
 /// A watch's events. Its first error is its end.
@@ -66,6 +66,7 @@ impl Outbox {
     fn post(&self, write: impl FnOnce(&mut Vec<u8>) -> Letter) {
         let mut mail = lock(&self.0.mail);
         let letter = write(&mut mail.text);
+        self.0.unpolled.fetch_add(usize::from(!matches!(letter, Letter::Overloaded(_))), Relaxed);
         mail.letters.push_back(letter);
         if mail.letters.len() == 1 {
             drop(mail);
@@ -73,10 +74,13 @@ impl Outbox {
         }
     }
 
-    /// Makes room for a request's answer, or answers `overloaded` and returns false.
+    /// Says whether a request may start, or else answers it with `overloaded`.
     pub fn admit(&self, tag: u64) -> bool {
-        let room = self.0.unpolled.fetch_update(Relaxed, Relaxed, |count| (count < UNPOLLED).then_some(count + 1));
-        room.inspect_err(|_| self.post(|_| Letter::Overloaded(tag))).is_ok()
+        let has_room = self.0.unpolled.load(Relaxed) < UNPOLLED;
+        if !has_room {
+            self.post(|_| Letter::Overloaded(tag));
+        }
+        has_room
     }
 
     /// For a request that has been admitted.

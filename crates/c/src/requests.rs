@@ -21,6 +21,12 @@ pub fn bounded(body: &[u8]) -> Result<&[u8], Error> {
     Ok(body)
 }
 
+/// Whether the path is that of one of the routes that stream. An event or a store's key may also be named `watch`.
+pub fn is_watch(path: &[u8]) -> bool {
+    let path = path.split(|byte| *byte == b'?').next().unwrap_or_default();
+    path.ends_with(b"/watch") && matches!(path.iter().filter(|byte| **byte == b'/').count(), 2 | 4)
+}
+
 /// A request that has found its route.
 pub struct Routed<'a> {
     pub client: &'a Client,
@@ -131,9 +137,6 @@ fn parse_path(path: &str) -> Result<Uri, Error> {
 }
 
 fn plain(Order { object, op, stay, repetition, show }: Order, routed: Routed) -> Started {
-    if let Err(error) = op.check_format(routed.client.map().format) {
-        return Started::Answer(Box::pin(async { Err(error) }));
-    }
     let call = routed.call(&object, op).stay(stay);
     let key = routed.key.filter(|_| repetition == Repetition::Keyed);
     let reply = routed.client.request(key.into_iter().fold(call, Call::key));

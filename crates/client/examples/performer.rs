@@ -8,10 +8,14 @@ use lanternfall_client::model::{Error, Items, limits, things};
 use lanternfall_client::{Call, Client, ClusterFile, Event, Following, RegionStream, RegionUpdate, Update};
 use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
-use std::time::Duration;
+use std::{pin::Pin, time::Duration};
 
 fn parsed<T: DeserializeOwned>(value: &Value) -> T {
     T::deserialize(value).expect("the cases give arguments of the right shape")
+}
+
+fn outcome_of(outcome: Result<Value, Error>) -> Value {
+    outcome.map_or_else(|error| json!({ "error": error }), |answer| json!({ "answer": answer }))
 }
 
 enum Stream {
@@ -58,6 +62,10 @@ impl Performer {
             "get" => {
                 let view = client.get(id).await?;
                 json!({ "state": view.state, "version": view.version, "items": view.items.counts(), "properties": view.items.properties(), "owner": things::owner_of(id) })
+            }
+            "together" => {
+                let begun = parsed::<Vec<Vec<Value>>>(args).into_iter().map(|call| self.fork(call));
+                json!(futures_util::future::join_all(begun).await)
             }
             "write" => match key {
                 Some(key) => {
@@ -134,6 +142,15 @@ impl Performer {
         })
     }
 
+    /// A call is queued when its future is first polled.
+    fn fork(&self, call: Vec<Value>) -> Pin<Box<dyn Future<Output = Value>>> {
+        let mut other = Performer { client: self.client.clone(), timeout_ms: self.timeout_ms, stream: None };
+        Box::pin(async move {
+            let options = call.get(2).cloned().unwrap_or(json!({}));
+            outcome_of(other.perform(&parsed::<String>(&call[0]), &call[1], options).await)
+        })
+    }
+
     fn begin(&mut self, stream: Stream) -> Value {
         self.stream = Some(stream);
         Value::Null
@@ -151,10 +168,7 @@ async fn main() -> Result<(), Box<dyn std::error::Error>> {
     let mut performer = Performer { client, timeout_ms, stream: None };
     for line in std::io::stdin().lines() {
         let (call, args, options): (String, Value, Value) = serde_json::from_str(&line?)?;
-        match performer.perform(&call, &args, options).await {
-            Ok(answer) => println!("{}", json!({ "answer": answer })),
-            Err(error) => println!("{}", json!({ "error": error })),
-        }
+        println!("{}", outcome_of(performer.perform(&call, &args, options).await));
     }
     Ok(())
 }

@@ -15,6 +15,9 @@ pub struct ClusterFile {
     /// The certificate of the cluster's authority, in PEM. With it, every connection uses TLS.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub ca: Option<String>,
+    /// The only world that the client may use. Without it, the client keeps to the first that welcomes it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub world: Option<u32>,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

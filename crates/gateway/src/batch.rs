@@ -2,17 +2,20 @@
 //!
 //! The calls start in the order of their lines, and all have started when the answer's head leaves. Each outcome is
 //! sent as it comes, so a slow handler or a failed shard delays only its own calls.
+//!
+//! That order holds only through this node. So a caller may ask to be told when the owner has started a slow call, after
+//! which a later call may go by any node.
 
 use crate::caller::{Caller, unexpected};
 use crate::failure::{Answer, Refusal};
 use crate::{keys, objects, unread};
 use axum::body::{Body, Bytes};
-use axum::http::header;
+use axum::http::{HeaderMap, header};
 use axum::response::IntoResponse;
 use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, Stream, StreamExt, stream};
 use lanternfall_api::objects::Bound;
-use lanternfall_api::{Method, Order, Parts, Repetition, Uri, check_timeout_ms, parse_object, routes};
+use lanternfall_api::{Method, Order, Parts, Repetition, Uri, check_timeout_ms, parse_envelope, routes};
 use lanternfall_api::{status_of, unused, without_bom};
 use lanternfall_client::UnreadShare;
 use lanternfall_model::protocol::{Key, Op};
@@ -20,14 +23,16 @@ use lanternfall_model::{Code, Error, Map, Name, Role};
 use serde::{Deserialize, Serialize};
 use serde_json::value::{RawValue, to_raw_value};
 use std::convert::Infallible;
-use std::sync::Arc;
-use std::time::Instant;
+use std::sync::{Arc, Mutex};
+use std::time::{Duration, Instant};
 use tokio::sync::mpsc;
 use tokio::task::unconstrained;
 
 const LINES: usize = 1_000;
 /// A chunk of the answer ends with the line that passes this size.
 const CHUNK_BYTES: usize = 64 << 10;
+/// Most calls have ended by then, and need no word of their start.
+const SLOW_AFTER: Duration = Duration::from_millis(50);
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -61,6 +66,15 @@ struct Told<T> {
     #[serde(skip_serializing_if = "Option::is_none")]
     key: Option<String>,
 }
+
+/// One line of the answer, for the call with this number.
+enum News {
+    Started(usize),
+    Ended(usize, Ending),
+}
+
+/// The object of each call that has not ended, by the call's number.
+type Open = Arc<Mutex<Map<usize, Name>>>;
 
 /// What stands for each `{…}` of the route, if the path is that route's.
 fn names_in(route: &str, path: &str) -> Option<Vec<Name>> {
@@ -110,6 +124,11 @@ impl Call {
         Ok(Call { caller: batch.for_line(key, check_timeout_ms(timeout_ms)?, body.len())?, work })
     }
 
+    fn object(&self) -> &Name {
+        let (Work::Order(Order { object, .. }) | Work::Get(object, _) | Work::Key(object)) = &self.work;
+        object
+    }
+
     /// The object and the avatar, if it is an avatar's event.
     fn place(&self) -> Option<(&Name, &Name)> {
         let Work::Order(Order { object, op: Op::Event { avatar: Some(avatar), .. }, .. }) = &self.work else {
@@ -154,6 +173,22 @@ fn keep_places(calls: &mut [Result<Call, Error>]) {
     }
 }
 
+/// An owner starts a session's requests to an object in order, so its answer to a later question proves the calls' start.
+fn starts(caller: Arc<Caller>, open: Open, began: Instant) -> impl Stream<Item = News> {
+    let questions = tokio::time::sleep(SLOW_AFTER).map(move |()| {
+        let mut by_object = Map::<Name, Vec<usize>>::default();
+        for (line, object) in open.lock().expect("no holder of the lock panics").iter() {
+            by_object.entry(object.clone()).or_default().push(*line);
+        }
+        let ask = |(object, lines): (Name, Vec<usize>)| {
+            let answer = caller.gateway.sessions.has_started_all(caller.holder.role, &object, began);
+            answer.map(|has_started| stream::iter(if has_started { lines } else { Vec::new() }))
+        };
+        FuturesUnordered::from_iter(by_object.into_iter().map(ask)).flatten()
+    });
+    questions.flatten_stream().map(News::Started)
+}
+
 fn write_line(caller: &Caller, began: Instant, (line, (outcome, key)): (usize, Ending), into: &mut Vec<u8>) {
     let key = key.as_ref().map(keys::format);
     caller.gateway.latency.record(began.elapsed());
@@ -171,7 +206,7 @@ fn write_line(caller: &Caller, began: Instant, (line, (outcome, key)): (usize, E
 
 /// Takes each outcome as it comes, however slow the reader is, so that all that waits for the reader is counted.
 struct Writer {
-    caller: Caller,
+    caller: Arc<Caller>,
     began: Instant,
     /// The numbers of the lines that may change something, in order.
     changes: Vec<usize>,
@@ -179,11 +214,7 @@ struct Writer {
 }
 
 impl Writer {
-    async fn relay(
-        &self,
-        mut endings: impl Stream<Item = (usize, Ending)> + Unpin,
-        chunks: &mpsc::UnboundedSender<Bytes>,
-    ) {
+    async fn relay(&self, mut endings: impl Stream<Item = News> + Unpin, chunks: &mpsc::UnboundedSender<Bytes>) {
         while let Some(first) = endings.next().await {
             let mut chunk = Vec::new();
             self.write(first, &mut chunk);
@@ -199,7 +230,11 @@ impl Writer {
         }
     }
 
-    fn write(&self, (line, (mut outcome, key)): (usize, Ending), into: &mut Vec<u8>) {
+    fn write(&self, news: News, into: &mut Vec<u8>) {
+        let (line, (mut outcome, key)) = match news {
+            News::Started(line) => return into.extend(format!("{{\"line\":{line},\"started\":true}}\n").bytes()),
+            News::Ended(line, ending) => (line, ending),
+        };
         let bytes = outcome.as_ref().map_or(0, |body| body.get().len());
         if bytes > unread::SMALL_BYTES && !self.share.has_room(bytes) {
             outcome = Err(unread::no_room(self.changes.binary_search(&line).is_ok()));
@@ -208,7 +243,7 @@ impl Writer {
     }
 }
 
-pub async fn take(caller: Caller, body: Body) -> Answer {
+pub async fn take(caller: Caller, headers: HeaderMap, body: Body) -> Answer {
     if caller.key.is_some() {
         Err(Code::Invalid.because("a batch takes no Idempotency-Key; give each line its own `key`"))?;
     }
@@ -222,8 +257,8 @@ pub async fn take(caller: Caller, body: Body) -> Answer {
     let place =
         (caller.holder.role == Role::Creator).then(|| caller.gateway.batches.enter(&caller.holder, lines.len()));
     let place = place.transpose().map_err(|full| full.reworded("too many calls are open on this node"))?;
-    let caller = caller.without_body();
-    let read = |&(number, text): &(usize, &[u8])| match parse_object(text) {
+    let caller = Arc::new(caller.without_body());
+    let read = |&(number, text): &(usize, &[u8])| match parse_envelope(text) {
         Ok(line) => Ok(Call::of(&caller, line)),
         Err(cause) => Err(Code::Invalid.because(format!("line {number} is no call, and none was made: {cause}"))),
     };
@@ -233,6 +268,11 @@ pub async fn take(caller: Caller, body: Body) -> Answer {
     let is_change = |call: &Call| matches!(call.work, Work::Order(Order { repetition: Repetition::Keyed, .. }));
     let changes = lines.iter().zip(&calls).filter(|(_, call)| call.as_ref().is_ok_and(is_change));
     let changes = Vec::from_iter(changes.map(|((line, _), _)| *line));
+    let tells_starts = headers.get("batch-starts").is_some_and(|value| value == "true");
+    let told = lines.iter().zip(&calls).filter(|_| tells_starts);
+    let objects = told.filter_map(|(&(line, _), call)| Some((line, call.as_ref().ok()?.object().clone())));
+    let unended = Open::new(Mutex::new(objects.collect()));
+
     let (mut ended, open) = (Vec::new(), FuturesUnordered::new());
     for (&(line, _), call) in lines.iter().zip(calls) {
         // Second tries leave as the calls are woken. Tokio's budget would put some off, and wake those in reverse.
@@ -244,11 +284,20 @@ pub async fn take(caller: Caller, body: Body) -> Answer {
             Err(error) => ended.push((line, (Err(error), None))),
         }
     }
+    let starts = tells_starts.then(|| starts(caller.clone(), unended.clone(), began).boxed());
+    let note_end = move |(line, ending)| {
+        unended.lock().expect("no holder of the lock panics").remove(&line);
+        Some(News::Ended(line, ending))
+    };
+    // The answer ends with the last outcome, whatever questions are still open.
+    let endings = stream::iter(ended).chain(open).map(note_end).chain(stream::iter([None]));
+    let news = stream::select(endings, stream::iter(starts).flatten().map(Some));
+    let news = news.scan((), |(), news| std::future::ready(news)).fuse();
     let (sender, mut receiver) = mpsc::unbounded_channel();
     let writer = Writer { caller, began, changes, share };
     tokio::spawn(async move {
         tokio::select! {
-            () = writer.relay(stream::iter(ended).chain(open), &sender) => {}
+            () = writer.relay(news, &sender) => {}
             () = sender.closed() => {}
         }
     });

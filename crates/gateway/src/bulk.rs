@@ -185,8 +185,7 @@ impl Load {
     fn keyed(&self, Sent { call, object, round, .. }: &Sent) -> Call {
         let (call, Some(key)) = (call.clone(), &self.caller.key) else { return call.clone() };
         let later = if *round > 1 { format!("/{round}") } else { String::new() };
-        let key = keys::parse(format!("{}#{object}{later}", keys::format(key)).as_bytes()).expect("it is not empty");
-        call.key(key)
+        call.key(keys::part(key, format_args!("{object}{later}")))
     }
 
     fn send(&mut self, line: u64, sent: Sent) {

@@ -233,12 +233,6 @@ impl Caller {
         if let Err(error) = self.count_body(object) {
             return (Err(error), None);
         }
-        // The session's own map may be older than the upgrade's finish.
-        if op.novelty().is_some()
-            && let Err(error) = Box::pin(self.gateway.map()).await.and_then(|map| op.check_format(map.format))
-        {
-            return (Err(error), None);
-        }
         let call = self.key.iter().cloned().fold(self.call(object, op), Call::key);
         let (outcome, made_key) = self.gateway.sessions.ask(self.holder.role, call, self.key.is_none()).await;
         let is_kept = self.key.is_none() && !matches!(outcome, Ok(Reply::Unchanged { .. }));

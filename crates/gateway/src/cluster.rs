@@ -195,7 +195,7 @@ pub async fn nodes(caller: Caller) -> Answer<Json<Value>> {
     let nodes = Vec::from_iter(
         map.nodes.iter().map(|node| json!({ "id": node.id, "http": node.http, "address": node.address })),
     );
-    Ok(Json(json!({ "node": caller.gateway.config.node, "nodes": nodes })))
+    Ok(Json(json!({ "node": caller.gateway.config.node, "world": caller.gateway.world().await, "nodes": nodes })))
 }
 
 /// Safe to repeat.

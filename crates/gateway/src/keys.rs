@@ -1,7 +1,7 @@
 //! The `Idempotency-Key` header.
 
 use axum::http::HeaderName;
-pub use lanternfall_client::keys::{format, parse};
+pub use lanternfall_client::keys::{format, parse, part};
 use lanternfall_model::protocol::Key;
 
 pub const HEADER: HeaderName = HeaderName::from_static("idempotency-key");

@@ -44,6 +44,7 @@ mod upgrade;
 mod uploads;
 mod views;
 mod watch;
+mod world;
 
 pub use barred::{BarredPage, BarredScript};
 pub use builds::Build;
@@ -59,6 +60,7 @@ pub use shards::{ListedShard, Placement, RegionLoad, ShardList};
 pub use switch::{ProcessUse, SwitchGauges, SwitchStatus};
 pub use tokens::{FOREIGN_TOKEN, Grant, Tokens, claims_of};
 pub use upgrade::{NodeBuild, Upgrade};
+pub use world::HEADER as WORLD_HEADER;
 
 use lanternfall_client::{ClusterFile, Options};
 use lanternfall_model::{Code, Error, Map, NodeId, ShardMap};
@@ -117,6 +119,7 @@ struct Gateway {
     batches: streams::Streams,
     uploads: uploads::Uploads,
     unread: unread::Unread,
+    world: std::sync::OnceLock<u32>,
 }
 
 type Shared = axum::extract::State<Arc<Gateway>>;
@@ -162,11 +165,13 @@ pub async fn serve(listener: std::net::TcpListener, config: Config, inquiries: R
         batches: Default::default(),
         uploads: Default::default(),
         unread: unread::Unread::of(config.unread_bytes),
+        world: Default::default(),
         config,
         sessions,
     };
     let gateway = Arc::new(gateway);
     tokio::spawn(gather::answer_inquiries(gateway.clone(), inquiries));
+    tokio::spawn(world::learn(gateway.clone()));
     tokio::spawn(reach::keep_checking(gateway.clone()));
     listen::accept_for_ever(listener, tls, connections, routes::Api::new(gateway)).await
 }

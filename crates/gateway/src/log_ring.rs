@@ -75,6 +75,17 @@ struct Rings {
     dropped: u64,
 }
 
+impl Rings {
+    /// Whether this cursor is an earlier process's. That one's clock may have been ahead, so a cursor that lies among
+    /// this process's numbers must be one of them.
+    fn is_foreign(&self, after: u64) -> bool {
+        let may_have_had =
+            |ring: &Ring| after <= ring.dropped || ring.lines.binary_search_by_key(&after, |it| it.0).is_ok();
+        (1..self.started).contains(&after)
+            || (after > self.started.max(self.dropped) && !self.by_creator.values().any(may_have_had))
+    }
+}
+
 pub struct LogRing(Mutex<Rings>);
 
 impl LogRing {
@@ -108,10 +119,7 @@ impl LogRing {
     pub(crate) fn has_dropped(&self, creator: Option<&Name>, after: u64) -> bool {
         let rings = self.0.lock().expect("no holder of the lock panics");
         let mut own = rings.by_creator.iter().filter(|(name, _)| creator.is_none_or(|creator| creator == *name));
-        (1..rings.started).contains(&after)
-            || after > rings.last_seq
-            || rings.dropped > after
-            || own.any(|(_, ring)| ring.dropped > after)
+        rings.is_foreign(after) || rings.dropped > after || own.any(|(_, ring)| ring.dropped > after)
     }
 
     /// The lines that match, oldest first: the first `limit` past `after`, or without it the last `limit`.
@@ -119,8 +127,7 @@ impl LogRing {
     pub(crate) fn select(&self, node: NodeId, filter: &Filter, after: Option<u64>) -> (Vec<Entry>, u64) {
         let fits = |wanted: &Option<Name>, name: &Name| wanted.as_ref().is_none_or(|wanted| wanted == name);
         let rings = self.0.lock().expect("no holder of the lock panics");
-        // A number that this process has not reached is from an earlier one, whose clock was ahead.
-        let after = after.map(|after| if after > rings.last_seq { 0 } else { after });
+        let after = after.map(|after| if rings.is_foreign(after) { 0 } else { after });
         let mut found = Vec::new();
         for (_, ring) in rings.by_creator.iter().filter(|(creator, _)| fits(&filter.creator, creator)) {
             let newest_first = ring.lines.iter().rev().take_while(|(seq, _)| Some(*seq) > after);
@@ -156,6 +163,12 @@ mod tests {
         ring.push(line("wren", "hello".into()));
         let (lines, end) = ring.select(1, &Filter::default(), Some(cursor));
         assert_eq!((lines.len(), ring.has_dropped(None, cursor), ring.has_dropped(None, end)), (1, true, false));
+        // Nor does it once this process's clock has passed it.
+        ring.push(LogLine { unix_ms: cursor, ..line("wren", "again".into()) });
+        assert_eq!(
+            (ring.select(1, &Filter::default(), Some(cursor)).0.len(), ring.has_dropped(None, cursor)),
+            (2, true)
+        );
     }
 
     #[test]

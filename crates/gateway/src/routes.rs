@@ -5,7 +5,7 @@ use crate::failure::{Answer, Failure};
 use crate::unread::Unread;
 use crate::{
     Gateway, Grant, bulk, cluster, creators, failed, founding, frames, keys, logs, lost, metrics, objects, register,
-    scripts, unused, watch,
+    scripts, unused, watch, world,
 };
 use axum::Router;
 use axum::body::Body;
@@ -125,8 +125,11 @@ impl Api {
         let (token, is_read) = (request.headers().get(header::AUTHORIZATION).cloned(), method == Method::GET);
         let is_from_page = request.headers().contains_key(header::ORIGIN) && path.starts_with("/v1/");
         let is_timed = path.starts_with("/v1/objects/") || path == "/v1/transfers" || path == "/v1/things";
+        let named_world = request.headers().get(world::HEADER).cloned();
+        let of_world = self.gateway.check_world(named_world.as_ref()).await;
         // A connection's own memory has left the caches since its last request. A new box reuses what another has just freed.
         let mut response = match plain_event(method, path) {
+            _ if let Err(error) = of_world => Failure::from(error).into_response(),
             Some(event) => Box::pin(self.event(event, request)).await.into_response(),
             None if is_from_page && method == Method::OPTIONS => (StatusCode::NO_CONTENT, PREFLIGHT).into_response(),
             None => Box::pin(self.route(request)).await,
@@ -145,6 +148,9 @@ impl Api {
         }
         if is_from_page {
             response.headers_mut().extend(FOR_PAGES);
+        }
+        if let (None, Some(own)) = (named_world, self.gateway.world.get()) {
+            response.headers_mut().insert(world::HEADER, (*own).into());
         }
         if let Some(key) = key {
             response.headers_mut().insert(keys::HEADER, key);

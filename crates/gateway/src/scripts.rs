@@ -89,9 +89,9 @@ async fn gather(caller: &Caller, script: &Name, mut bundler: Bundler, choice: Op
     if bundler.wanted().is_none() {
         return Ok(bundler.finish());
     }
-    let live = match describe(caller, script).await {
-        Err(error) if error.code == Code::NotFound => String::new(),
-        found => found?.source,
+    let (live, earlier_modules) = match describe(caller, script).await {
+        Err(error) if error.code == Code::NotFound => Default::default(),
+        found => found.map(|it| (it.source, it.module_digests))?,
     };
     while let Some(module) = bundler.wanted() {
         let id = script_object_id(caller.holder.creator().unwrap_or_default(), &module);
@@ -101,7 +101,7 @@ async fn gather(caller: &Caller, script: &Name, mut bundler: Bundler, choice: Op
         };
         let kept = modules(&live).find(|(name, _)| *name == module).map(|(_, text)| text);
         bundler.add(match (&namesake, kept) {
-            (Ok(namesake), Some(kept)) => choose(kept, namesake, choice),
+            (Ok(namesake), Some(kept)) => choose(kept, namesake, &earlier_modules, choice),
             (Ok(namesake), None) => Ok(own_text(&namesake.source)),
             (Err(absent), Some(kept)) if absent.code == Code::NotFound => Ok(kept),
             (Err(error), _) => Err(error.clone()),
@@ -111,17 +111,25 @@ async fn gather(caller: &Caller, script: &Name, mut bundler: Bundler, choice: Op
 }
 
 /// A module follows the script that it has come from. Any other script of its name may be an old copy, or unrelated.
-fn choose<'a>(kept: &'a str, namesake: &'a Description, choice: Option<Choice>) -> Result<&'a str, Error> {
+/// Nor does it follow that script to a later text from which the script that needs it has gone back.
+fn choose<'a>(
+    kept: &'a str,
+    namesake: &'a Description,
+    earlier_modules: &[String],
+    choice: Option<Choice>,
+) -> Result<&'a str, Error> {
     let offered = own_text(&namesake.source);
-    match choice {
-        _ if kept == offered || namesake.digests.contains(&digest(kept)) => Ok(offered),
-        Some(Choice::Replace) => Ok(offered),
-        Some(Choice::Keep) => Ok(kept),
-        None => Err(Code::Conflict.because(
-            "the live module is none of the versions of your script of that name; add ?modules=keep to keep the \
-             module, or ?modules=replace to take that script",
-        )),
-    }
+    let [kept_at, offered_at] = [kept, offered].map(|text| namesake.digests.iter().position(|it| *it == digest(text)));
+    let was_undone = offered_at < kept_at && earlier_modules.contains(&digest(offered));
+    let trouble = match choice {
+        _ if kept == offered || (kept_at.is_some() && !was_undone) => return Ok(offered),
+        Some(Choice::Replace) => return Ok(offered),
+        Some(Choice::Keep) => return Ok(kept),
+        None if was_undone => "this script has been rolled back from your script of that name",
+        None => "the live module is none of the versions of your script of that name",
+    };
+    let advice = "add ?modules=keep to keep the module, or ?modules=replace to take that script";
+    Err(Code::Conflict.because(format!("{trouble}; {advice}")))
 }
 
 pub async fn rollback(
@@ -150,9 +158,11 @@ pub(crate) struct Description {
     versions: Vec<String>,
     state_versions: Vec<u32>,
     fallback: Option<String>,
-    /// Of each version's own text. An owner of version 0.3.0 gives none.
-    #[serde(default)]
+    /// Of each version's own text, the last deployed first.
     digests: Vec<String>,
+    /// Of all versions' modules. An owner of version 0.4.0 gives none.
+    #[serde(default)]
+    module_digests: Vec<String>,
 }
 
 pub(crate) async fn describe(caller: &Caller, id: &Name) -> Result<Description, Error> {

@@ -95,6 +95,14 @@ impl Sessions {
         Box::pin(second).right_future()
     }
 
+    /// Says true once the object's owner has started every call for it that was asked here just after `began`.
+    /// After `SHARED_MS`, such a call may have moved to the other session, and so the answer is false.
+    pub fn has_started_all(&self, role: Role, object: &str, began: Instant) -> impl Future<Output = bool> + use<> {
+        let left_ms = move || (SHARED_MS - SLACK_MS).saturating_sub(began.elapsed().as_millis() as u32);
+        let answer = self.shared(role).request(Call::new(object, Op::Absence).timeout_ms(left_ms()));
+        answer.map(move |outcome| left_ms() > 0 && outcome.err().is_none_or(|error| error.code == Code::Exists))
+    }
+
     /// Returns once the shared session has all that this object's owner had sent it before the call.
     pub async fn catch_up(&self, role: Role, object: &str) {
         let question = Call::new(object, Op::Absence).timeout_ms(SHARED_MS);

@@ -65,7 +65,7 @@ pub struct Views {
 impl Views {
     /// `is_resumed` says that the caller had an earlier stream, and so may have missed emits.
     pub fn follow(caller: Arc<Caller>, ids: &[Name], is_resumed: bool) -> Result<Views, Error> {
-        let following = caller.client_for_stream()?.follow(&ids[0]);
+        let following = caller.client_for_stream()?.follow_from_kept_views();
         ids.iter().for_each(|id| following.add(id));
         let missed = |id: &Name| is_resumed.then(|| Update::Missed { id: id.clone() });
         let check = |id| Check { emits: Vec::from_iter(missed(id)), ..Check::default() };

@@ -18,9 +18,9 @@ impl Format {
     /// Of a blank disk, and of what releases up to 7cc21189 saved.
     pub const NONE: Format = Format(0);
 
-    /// Whether every node takes `ToNode::FollowChanges` and `Ask::Resume`. A node of 0.3.0 would close the connection.
-    pub fn has_streams_of_changes(self) -> bool {
-        self >= Format(9)
+    /// Whether every owner reads `Key::spellings`. One of 0.4.0 would take such a key for another.
+    pub fn takes_keys_of_two_spellings(self) -> bool {
+        self >= Format(10)
     }
 }
 

@@ -12,7 +12,7 @@ use std::{collections::BTreeMap, fmt};
 pub const VECTOR_KEY: &str = "$vector";
 
 /// Whether a table with only this key must be told from a vector.
-fn is_like_vector_key(key: &str) -> bool {
+pub fn is_like_vector_key(key: &str) -> bool {
     key.starts_with('$') && key.trim_start_matches('$') == &VECTOR_KEY[1..]
 }
 

@@ -3,6 +3,7 @@
 use crate::protocol::Key;
 
 const MADE_PREFIX: &str = "lf1-";
+const TWO_SPELLINGS_PREFIX: &str = "lf3-";
 
 impl Key {
     /// Only the exact form of a made key is one. Any other text is a caller's own key.
@@ -20,6 +21,18 @@ impl Key {
             Key::Caller(text) => text.clone(),
             Key::Made { born_ms, nonce } => format!("{MADE_PREFIX}{born_ms:x}-{nonce:032x}"),
         }
+    }
+
+    /// For a quoted key that travels as a digest, from which no owner could take the quotes. The digest has no `~`.
+    pub fn of_spellings(quoted_digest: &Key, bare: &Key) -> Key {
+        Key::Caller(format!("{TWO_SPELLINGS_PREFIX}{}~{}", quoted_digest.text(), bare.text()))
+    }
+
+    /// What `of_spellings` was given.
+    pub fn spellings(&self) -> Option<[Key; 2]> {
+        let Key::Caller(text) = self else { return None };
+        let (quoted, bare) = text.strip_prefix(TWO_SPELLINGS_PREFIX)?.split_once('~')?;
+        (quoted.starts_with("sha256:") && !bare.is_empty()).then(|| [quoted, bare].map(Key::of_text))
     }
 
     /// The key inside the quotes, if this one is a quoted string of RFC 8941, as the header's draft standard has it.

@@ -78,7 +78,7 @@ async fn change_all(
     };
     let (mut answered, mut last_progress) = (1, Instant::now());
     loop {
-        let part = keys::parse(format!("{}#{answered}", keys::format(&key)).as_bytes())?;
+        let part = keys::part(&key, answered);
         match client.request(common.call(id, Op::Failed(through(last))).key(part)).await.and_then(count_in) {
             Ok(0) => return Ok(done),
             // A destroyed object's id is known only while it has a list, and may since be another creator's.

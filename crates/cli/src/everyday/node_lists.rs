@@ -23,14 +23,18 @@ fn addresses_of(nodes: &[ClusterNode]) -> Json {
         .collect()
 }
 
-/// The `nodes` of a client's file: those that the cluster has now, or else those in `file`.
-pub fn for_client(file: &ClusterFile, http: &Http) -> Json {
-    #[derive(Deserialize)]
+/// A client's file, with the cluster's world and present nodes. If no node answers, it has those in `file`.
+pub fn for_client(file: &ClusterFile, token: &str, http: &Http) -> Json {
+    #[derive(Default, Deserialize)]
     struct Listing {
         nodes: Vec<ClusterNode>,
+        world: Option<u32>,
     }
-    let listed = http.get::<Listing>("/v1/nodes", &[]).ok().and_then(|listing| newer(&file.nodes, listing.nodes));
-    addresses_of(listed.as_ref().unwrap_or(&file.nodes))
+    let Listing { nodes, world } = http.get("/v1/nodes", &[]).unwrap_or_default();
+    let nodes = addresses_of(newer(&file.nodes, nodes).as_ref().unwrap_or(&file.nodes));
+    let mut own = json!({ "token": token, "nodes": nodes, "world": world.or(file.world), "ca": file.ca });
+    own.as_object_mut().into_iter().for_each(|fields| fields.retain(|_, value| !value.is_null()));
+    own
 }
 
 /// Gives a file the map's nodes, apart from those that have left. A file that `up` writes is left alone.

@@ -66,7 +66,6 @@ impl Target {
         let call = common.call(&self.id, op).stay(stay);
         let (id, verb) = (self.id, if matches!(call.op, Op::Delete) { "was deleted" } else { "is" });
         let (client, is_write) = (common.client().await?, call.op.is_write());
-        call.op.check_format(client.map().format)?;
         match self.once.request(&client, call).await? {
             Reply::Result { result: item, version } if is_write => {
                 let text = format!("{id} is at version {version}, and has {}", terminal::json(&item));

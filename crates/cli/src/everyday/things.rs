@@ -21,7 +21,6 @@ impl Terms {
     async fn request(self, id: &str, op: Op, common: &Common) -> anyhow::Result<Reply> {
         check_id(id)?;
         let client = common.client().await?;
-        op.check_format(client.map().format)?;
         Ok(self.once.request(&client, common.call(id, op).stay(self.stay)).await?)
     }
 }

@@ -210,11 +210,7 @@ impl Delivery {
         let own = common.cluster_file()?;
         let is_for_metrics = claims_of(&made.token).is_some_and(|(holder, _)| holder.role == TokenRole::Metrics);
         let asker = if is_for_metrics { own.clone() } else { own.with_token(&made.token) };
-        let nodes = super::node_lists::for_client(&own, &Http::new(asker, common.timeout())?);
-        let mut file = json!({ "token": made.token, "nodes": nodes });
-        if let Some(ca) = own.ca {
-            file["ca"] = ca.into();
-        }
+        let file = super::node_lists::for_client(&own, &made.token, &Http::new(asker, common.timeout())?);
         write_private(path, &format!("{file:#}\n"))
     }
 }

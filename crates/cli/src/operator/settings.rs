@@ -131,7 +131,7 @@ impl Founding {
             ClusterNode { id: node.id, machine, http: node.http, address: node.address, ..ClusterNode::default() }
         });
         let ca = (!self.security.plaintext).then(|| credentials.authority()).transpose()?;
-        Ok(ClusterFile { token: credentials.operator_token()?, nodes: nodes.collect(), machines: Vec::new(), ca })
+        Ok(ClusterFile { token: credentials.operator_token()?, nodes: nodes.collect(), ca, ..ClusterFile::default() })
     }
 
     /// The operator token of an earlier cluster file, if the credentials have signed it but hold another. After `token rotate`,

@@ -134,3 +134,41 @@ fn a_slow_call_delays_no_other_and_has_its_own_deadline() {
     let told = batch(&Visitor::operator(&cluster, 1), &[nap, event("town:door", "say", json!({ "args": 1 }))]);
     assert_eq!((&told[0]["line"], statuses(&told)), (&json!(2), vec![200, 504]));
 }
+
+fn patch(id: &str, body: Value) -> Value {
+    json!({ "method": "PATCH", "path": format!("/v1/objects/{id}"), "body": body })
+}
+
+/// Bug 11404.
+#[test]
+fn a_write_that_names_a_store_keeps_its_place() {
+    let cluster = world::start();
+    let operator = Visitor::operator(&cluster, 1);
+    for round in 0..10 {
+        let first = patch("ann", json!({ "set": { "n": -1 }, "stores": { "notes": { "a": round } } }));
+        assert_eq!(statuses(&in_order(&operator, &[first, patch("ann", json!({ "set": { "n": round } }))])), [200; 2]);
+        assert_eq!(operator.get("/v1/objects/ann")["state"]["n"], round);
+    }
+}
+
+/// Bug 11421.
+#[test]
+fn a_number_that_is_too_large_refuses_only_its_own_call() {
+    let cluster = world::start();
+    let calls = [1, 76_561_198_000_000_001_u64, 2].map(|id| patch("ann", json!({ "set": { "id": id } })));
+    assert_eq!(statuses(&in_order(&Visitor::operator(&cluster, 1), &calls)), [200, 400, 200]);
+}
+
+/// Bug 11405.
+#[test]
+fn a_slow_call_is_said_to_have_started_only_to_a_caller_who_asks() {
+    let cluster = world::start();
+    cluster.ok(1, "PUT", "/v1/scripts/cat", "return { nap = function() world.sleep(1500) end }");
+    cluster.ok(1, "PUT", "/v1/objects/town:cat", json!({ "script": "cat" }));
+    let (operator, nap) = (Visitor::operator(&cluster, 1), [event("town:cat", "nap", json!({}))]);
+    assert_eq!(statuses(&batch(&operator, &nap)), [200]);
+    // A busy machine may be too late to tell.
+    let asker = operator.with("batch-starts", "true");
+    let told = crate::cluster::wait_for("word of a start", || Some(batch(&asker, &nap)).filter(|it| it.len() == 2));
+    assert_eq!((&told[0], &told[1]["status"]), (&json!({ "line": 1, "started": true }), &json!(200)));
+}

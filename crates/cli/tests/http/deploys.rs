@@ -151,3 +151,32 @@ fn a_deploy_replaces_a_live_module_only_with_the_script_that_it_came_from() {
         assert_eq!(top(), new);
     }
 }
+
+/// Bug 11422.
+#[test]
+fn an_edit_after_a_rollback_does_not_bring_the_undone_module_back() {
+    let cluster = world::start();
+    let operator = Visitor::operator(&cluster, 1);
+    let put = |edit: &str, query: &str| {
+        operator.send(&format!("PUT /v1/scripts/quest{query}"), format!("-- {edit}\n{QUEST}"))
+    };
+    let set_top = |top: u32| operator.send("PUT /v1/scripts/levels", format!("return {{ top = {top} }}")).ok();
+    let top = || {
+        let id = format!("/v1/objects/r:quest{}", fastrand::u64(..));
+        cluster.ok(1, "PUT", &id, json!({ "script": "quest" }));
+        cluster.ok(1, "POST", &format!("{id}/events/ask"), "")["result"].take()
+    };
+    for new in [12, 0] {
+        set_top(new);
+        put("first", "").ok();
+    }
+    operator.send("POST /v1/scripts/quest/rollback", "").ok();
+    for edit in ["second", "third"] {
+        assert_eq!(put(edit, "").failure(), (409, "conflict"));
+        put(edit, "?modules=keep").ok();
+        assert_eq!(top(), 12);
+    }
+    set_top(13);
+    put("fourth", "").ok();
+    assert_eq!(top(), 13);
+}

@@ -202,3 +202,45 @@ fn a_bad_frame_is_refused_whole_and_the_largest_is_taken() {
     let newest: Value = serde_json::from_slice(&run(&["frame", "north-1", "--json"])).unwrap();
     assert_eq!(newest["positions"], json!({ "ann": [1.0, 2.0, 3.0] }));
 }
+
+/// Bug 11406.
+#[test]
+fn a_frame_that_comes_after_its_keys_were_settled_runs_no_event_ahead_of_one_that_was_turned_away() {
+    let cluster = world::start();
+    let pad = r#"return { press = function(self, event)
+        if self.state.is_busy and event.args == "1" then error({ code = "overloaded", message = "busy" }) end
+        self.state.typed ..= event.args
+    end }"#;
+    cluster.ok(1, "PUT", "/v1/scripts/pad", pad);
+    cluster.ok(
+        1,
+        "PUT",
+        "/v1/objects/north-1:pad",
+        json!({ "script": "pad", "state": { "typed": "", "is_busy": true } }),
+    );
+    let sender = Visitor::holding(&cluster, 1, &token(&cluster, "game", "north"));
+    let settled = sender.send("POST /v1/objects/north-1:pad/keys", json!({ "keys": ["1", "2"] })).ok();
+    assert_eq!(settled["taken"], json!([false, false]));
+    let press =
+        |digit| json!({ "object": "north-1:pad", "name": "press", "avatar": "ann", "args": digit, "key": digit });
+    sender
+        .timed("north-1")
+        .send(FRAMES, json!({ "number": 1, "positions": {}, "events": [press("1"), press("2")] }))
+        .ok();
+    cluster.ok(1, "PATCH", "/v1/objects/north-1:pad", json!({ "set": { "is_busy": false } }));
+    for digit in ["1", "2"] {
+        let body = json!({ "avatar": "ann", "args": digit });
+        sender.keyed(digit).send("POST /v1/objects/north-1:pad/events/press", body).ok();
+    }
+    assert_eq!(sender.get("/v1/objects/north-1:pad")["state"]["typed"], "12");
+}
+
+/// Bug 11418.
+#[test]
+fn a_frame_whose_time_ran_ahead_of_the_shard_keeps_no_later_sender_out() {
+    let (cluster, token) = start();
+    let north = Visitor::holding(&cluster, 1, &token);
+    north.with("frame-time", "ffffffffffff").send(FRAMES, json!(frame(900))).ok();
+    std::thread::sleep(Duration::from_millis(1_100));
+    assert_eq!(north.timed("north-1").send(FRAMES, json!(frame(1))).ok(), json!({ "results": [] }));
+}

@@ -58,3 +58,4 @@ mod uploads;
 mod values;
 mod watching;
 mod world;
+mod worlds;

@@ -1,6 +1,6 @@
 //! The task that owns the session and its links. Callers and sockets post to one mailbox, which fixes the order of everything.
 
-use super::following::{Audiences, Feed, Update};
+use super::following::{Audiences, Feed, FirstView, Update};
 use super::link::{Links, Opened};
 use super::mailbox::Mailbox;
 use super::pipeline::Outcomes;
@@ -9,7 +9,7 @@ use super::socket::Input;
 use crate::session::Event;
 use crate::{Call, Endpoint, Peek};
 use lanternfall_grid::{LinkId, StationId};
-use lanternfall_model::protocol::{Key, Outcome};
+use lanternfall_model::protocol::{Key, Op, Outcome};
 use lanternfall_model::{Code, Error, MS, Map, Micros, Name, NodeId, Principal, ShardMap};
 use slab::Slab;
 use std::{pin::pin, sync::Arc, time::Duration};
@@ -19,12 +19,15 @@ use tokio::time::{Instant, sleep_until};
 /// The longest that a dropped client stays to report what it has heard, which frees the owners' memory.
 const FAREWELL: Micros = 500 * MS;
 const BLOCKED: Micros = 200 * MS;
+const REREAD_PAUSE: Duration = Duration::from_millis(200);
 const LONGEST_SLEEP: Micros = 3_600_000 * MS;
 
 /// Who gets an outcome.
 pub enum Waiter {
     One(oneshot::Sender<Outcome>),
     Tagged(Arc<Outcomes>, u64),
+    /// The stream with this number, which has joined the object's follow.
+    Newcomer(Box<(Name, u64)>),
 }
 
 impl Waiter {
@@ -32,6 +35,7 @@ impl Waiter {
         match self {
             Waiter::One(sender) => _ = sender.send(outcome),
             Waiter::Tagged(outcomes, tag) => outcomes.post((tag, outcome)),
+            Waiter::Newcomer(_) => {}
         }
     }
 }
@@ -41,7 +45,8 @@ pub enum Command {
     CallWithMadeKey(Call, Waiter, oneshot::Sender<Key>),
     Calls(Vec<(u64, Call)>, Arc<Outcomes>),
     Peek(Peek, Waiter),
-    Follow(Name, Arc<Feed>),
+    Follow(Name, Arc<Feed>, FirstView),
+    ReadForNewcomer(Name, u64),
     Unfollow(Name, Arc<Feed>),
     FollowRegion(u64, Name, Option<Principal>, Start, Arc<Inbox>),
     /// Its reader has caught up from this lag.
@@ -70,7 +75,7 @@ impl Command {
                     outcomes.post((tag, Err(error.clone())));
                 }
             }
-            Command::Follow(_, feed) => feed.push(Err(error)),
+            Command::Follow(_, feed, _) => feed.push(Err(error)),
             Command::FollowRegion(.., inbox) => inbox.end(error),
             _ => {}
         }
@@ -199,11 +204,19 @@ impl Driver {
                     self.endpoint.session.peek(now, tag, peek);
                 }
             }
-            Command::Follow(id, feed) => {
+            Command::Follow(id, feed, first_view) => {
                 // A view that the session has already let out belongs to the streams that were there before.
                 self.deliver_events();
                 self.rejection.iter().for_each(|rejection| feed.push(Err(rejection.clone())));
-                self.audiences.join(now, &mut self.endpoint.session, id, feed);
+                if let Some(number) = self.audiences.join(now, &mut self.endpoint.session, id.clone(), feed, first_view)
+                {
+                    self.obey(now, Command::ReadForNewcomer(id, number));
+                }
+            }
+            Command::ReadForNewcomer(id, number) => {
+                let read = Call::new(id.clone(), Op::Get { items: true });
+                let tag = self.waiters.insert(Waiter::Newcomer(Box::new((id, number))));
+                session.submit(now, tag as u64, read);
             }
             Command::Unfollow(id, feed) => self.audiences.leave(session, id, &feed),
             Command::FollowRegion(.., inbox) if let Some(rejection) = &self.rejection => inbox.end(rejection.clone()),
@@ -329,6 +342,15 @@ impl Driver {
             *error = rejection.clone();
         }
         self.key_waiters.remove(&tag);
-        self.waiters.remove(tag as usize).answer(outcome);
+        match self.waiters.remove(tag as usize) {
+            Waiter::Newcomer(newcomer) if !self.audiences.welcome(&newcomer.0, newcomer.1, &outcome) => {
+                let (mailbox, (id, number)) = (self.mailbox.clone(), *newcomer);
+                tokio::spawn(async move {
+                    tokio::time::sleep(REREAD_PAUSE).await;
+                    mailbox.post(Command::ReadForNewcomer(id, number));
+                });
+            }
+            waiter => waiter.answer(outcome),
+        }
     }
 }

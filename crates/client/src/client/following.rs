@@ -4,8 +4,8 @@ use super::Client;
 use super::driver::Command;
 use super::unread::UnreadBytes;
 use crate::Session;
-use lanternfall_model::protocol::ObjectView;
-use lanternfall_model::{Error, Map, Micros, Name, Packed, Set};
+use lanternfall_model::protocol::{ObjectView, Outcome};
+use lanternfall_model::{Code, Error, Map, Micros, Name, Packed, Set};
 use std::collections::{BTreeMap, hash_map::Entry};
 use std::sync::{Arc, Mutex, MutexGuard};
 use tokio::sync::Notify;
@@ -101,24 +101,39 @@ impl Feed {
     }
 }
 
-/// The updates of any number of objects. Each object starts with its current view. Dropping it stops following.
+/// How new the first view must be, if the client follows the object already.
+#[derive(Clone, Copy, PartialEq)]
+pub enum FirstView {
+    /// It has every change that was acknowledged before the call.
+    Fresh,
+    /// It is the last that the client has had.
+    Kept,
+}
+
+/// The updates of any number of objects. Each object starts with a fresh view. Dropping it stops following.
 pub struct Following {
     client: Client,
+    first_view: FirstView,
     feed: Arc<Feed>,
     ids: Mutex<Set<Name>>,
 }
 
 impl Following {
-    pub(super) fn new(client: Client) -> Following {
+    pub(super) fn new(client: Client, first_view: FirstView) -> Following {
         let unread = Unread { emit_bytes: UnreadBytes::within(client.unread.clone()), ..Unread::default() };
-        Following { client, feed: Arc::new(Feed { unread: unread.into(), ..Feed::default() }), ids: Mutex::default() }
+        Following {
+            client,
+            first_view,
+            feed: Arc::new(Feed { unread: unread.into(), ..Feed::default() }),
+            ids: Mutex::default(),
+        }
     }
 
     /// Does nothing if the object is followed already. One that was refused is tried again.
     pub fn add(&self, id: &str) {
         let mut ids = self.ids.lock().expect("no holder of the lock panics");
         ids.insert(id.into());
-        self.client.shared.post(Command::Follow(id.into(), self.feed.clone()));
+        self.client.shared.post(Command::Follow(id.into(), self.feed.clone(), self.first_view));
     }
 
     /// Updates of the object that have already arrived are still delivered.
@@ -153,30 +168,46 @@ impl Drop for Following {
     }
 }
 
+/// A stream that has joined a follow, whose last view may be old. Its updates wait until a read has caught that view up.
+struct Newcomer {
+    number: u64,
+    feed: Arc<Feed>,
+    held: Unread,
+}
+
 #[derive(Default)]
 struct Audience {
     feeds: Vec<Arc<Feed>>,
+    newcomers: Vec<Newcomer>,
     view: Option<Update>,
     /// The follow has been interrupted since that view, so a newcomer may miss emits that come after it.
     is_behind: bool,
 }
 
 impl Audience {
+    fn all_feeds(&self) -> impl Iterator<Item = &Arc<Feed>> {
+        self.feeds.iter().chain(self.newcomers.iter().map(|newcomer| &newcomer.feed))
+    }
+
+    fn first_updates(&self) -> impl Iterator<Item = Result<Update, Error>> {
+        let missed = self.view.iter().filter(|_| self.is_behind).map(|view| Update::Missed { id: view.id().clone() });
+        self.view.clone().into_iter().chain(missed).map(Ok)
+    }
+
     fn add(&mut self, feed: Arc<Feed>) {
-        if self.feeds.iter().any(|other| Arc::ptr_eq(other, &feed)) {
-            return;
-        }
-        if let Some(view) = &self.view {
-            feed.push(Ok(view.clone()));
-            if self.is_behind {
-                feed.push(Ok(Update::Missed { id: view.id().clone() }));
-            }
-        }
+        self.first_updates().for_each(|update| feed.push(update));
         self.feeds.push(feed);
     }
 
     fn tell(&mut self, update: Update) {
         self.feeds.iter().for_each(|feed| feed.push(Ok(update.clone())));
+        for Newcomer { feed, held, .. } in &mut self.newcomers {
+            held.push(Ok(update.clone()));
+            // The read needs the owner too, so word of an outage cannot wait for it.
+            if matches!(update, Update::Missed { .. }) {
+                feed.push(Ok(update.clone()));
+            }
+        }
         match update {
             Update::View { .. } => (self.view, self.is_behind) = (Some(update), false),
             Update::Missed { .. } => self.is_behind = true,
@@ -187,39 +218,80 @@ impl Audience {
 
 /// Shares the session's one follow of each object between the streams that want it.
 #[derive(Default)]
-pub struct Audiences(Map<Name, Audience>);
+pub struct Audiences {
+    by_id: Map<Name, Audience>,
+    newcomers: u64,
+}
 
 impl Audiences {
-    pub fn join(&mut self, now: Micros, session: &mut Session, id: Name, feed: Arc<Feed>) {
-        if let Err(error) = session.follow(now, id.clone()) {
-            return feed.push(Err(error));
+    /// Gives a number for `welcome`, if the stream must wait for a fresh read of the object.
+    pub fn join(
+        &mut self,
+        now: Micros,
+        session: &mut Session,
+        id: Name,
+        feed: Arc<Feed>,
+        first: FirstView,
+    ) -> Option<u64> {
+        session.follow(now, id.clone()).map_err(|error| feed.push(Err(error))).ok()?;
+        let audience = self.by_id.entry(id).or_default();
+        if audience.all_feeds().any(|other| Arc::ptr_eq(other, &feed)) {
+            return None;
         }
-        self.0.entry(id).or_default().add(feed);
+        if first == FirstView::Kept || audience.all_feeds().next().is_none() {
+            audience.add(feed);
+            return None;
+        }
+        let mut held = Unread::default();
+        audience.first_updates().for_each(|update| held.push(update));
+        self.newcomers += 1;
+        audience.newcomers.push(Newcomer { number: self.newcomers, feed, held });
+        Some(self.newcomers)
+    }
+
+    /// Takes the outcome of a newcomer's read. The session has shown any view that the read got. False asks for another read.
+    pub fn welcome(&mut self, id: &str, number: u64, read: &Outcome) -> bool {
+        let Some(audience) = self.by_id.get_mut(id) else { return true };
+        let Some(at) = audience.newcomers.iter().position(|newcomer| newcomer.number == number) else { return true };
+        let is_caught_up = match read {
+            Ok(_) => true,
+            Err(error) => {
+                error.code == Code::NotFound && matches!(audience.view, Some(Update::View { object: None, .. }))
+            }
+        };
+        if is_caught_up {
+            let Newcomer { feed, held, .. } = audience.newcomers.remove(at);
+            held.updates.into_values().for_each(|update| feed.push(update));
+            audience.feeds.push(feed);
+        }
+        is_caught_up
     }
 
     pub fn leave(&mut self, session: &mut Session, id: Name, feed: &Arc<Feed>) {
-        if let Entry::Occupied(mut audience) = self.0.entry(id) {
+        if let Entry::Occupied(mut audience) = self.by_id.entry(id) {
             audience.get_mut().feeds.retain(|other| !Arc::ptr_eq(other, feed));
-            if audience.get().feeds.is_empty() {
+            audience.get_mut().newcomers.retain(|other| !Arc::ptr_eq(&other.feed, feed));
+            if audience.get().all_feeds().next().is_none() {
                 session.unfollow(&audience.remove_entry().0);
             }
         }
     }
 
     pub fn tell(&mut self, update: Update) {
-        if let Some(audience) = self.0.get_mut(update.id()) {
+        if let Some(audience) = self.by_id.get_mut(update.id()) {
             audience.tell(update);
         }
     }
 
     pub fn fail(&self, error: &Error) {
-        self.0.values().flat_map(|audience| &audience.feeds).for_each(|feed| feed.push(Err(error.clone())));
+        self.by_id.values().flat_map(Audience::all_feeds).for_each(|feed| feed.push(Err(error.clone())));
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+    use lanternfall_model::{NodeInfo, ShardMap, protocol::Reply};
 
     #[test]
     fn a_stream_that_joins_an_interrupted_follow_is_told_that_it_may_miss_emits() {
@@ -233,6 +305,26 @@ mod tests {
             audience.add(feed.clone());
             assert_eq!(Vec::from_iter(std::iter::from_fn(|| feed.unread().pop()).flatten()), expected);
         }
+    }
+
+    /// Bug 11409.
+    #[test]
+    fn a_second_stream_begins_with_the_view_that_its_read_has_brought_and_loses_no_emit() {
+        let node =
+            |id| NodeInfo { id, address: "".into(), http: "".into(), machine: "".into(), zone: "".into(), cell: 0 };
+        let map = ShardMap::founding((1..=5).map(node).collect(), 1);
+        let (mut session, mut audiences) = (Session::new(1, map.into(), Default::default()), Audiences::default());
+        let view = |version| Update::View { id: "a".into(), version, object: None };
+        let emit = Update::Emit { id: "a".into(), name: "aim".into(), data: Packed::NIL };
+        let [first, second] = [(); 2].map(|()| Arc::<Feed>::default());
+        assert_eq!(audiences.join(0, &mut session, "a".into(), first, FirstView::Fresh), None);
+        audiences.tell(view(1));
+        let number = audiences.join(0, &mut session, "a".into(), second.clone(), FirstView::Fresh).unwrap();
+        audiences.tell(emit.clone());
+        assert!(!audiences.welcome("a", number, &Err(Error::in_doubt())) && second.unread().pop().is_none());
+        audiences.tell(view(2));
+        assert!(audiences.welcome("a", number, &Ok(Reply::Version(2))));
+        assert_eq!(Vec::from_iter(std::iter::from_fn(|| second.unread().pop()).flatten()), [view(2), emit]);
     }
 
     #[test]

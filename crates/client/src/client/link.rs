@@ -15,6 +15,8 @@ use tokio::time::timeout;
 const OPEN_TIMEOUT: Duration = Duration::from_secs(3);
 /// How long one of the cluster file's machines gets before the next is tried as well.
 const OPEN_STAGGER: Duration = Duration::from_millis(100);
+/// When so many machines refuse a client, the fault is the client's.
+const REFUSALS_MAX: usize = 3;
 /// How long a client that is ending waits for its machines to read its last packets.
 const CLOSE_TIMEOUT: Duration = Duration::from_millis(200);
 
@@ -23,7 +25,7 @@ pub struct Network {
     pub token: String,
     pub nonce: u64,
     pub via: Map<String, String>,
-    /// The first that a machine has named.
+    /// The one in the cluster's file, or else the first that a machine has named.
     pub world: OnceLock<u32>,
 }
 
@@ -38,12 +40,13 @@ pub struct Opened {
 }
 
 impl Network {
-    /// A machine that cannot be reached gives `refused`. Any other error is its own answer.
+    /// A machine that cannot be reached gives `refused`. Any other error is its own answer, and settles no request.
     async fn open(&self, address: &str, wants_map: bool) -> Result<Opened, Error> {
         let address = self.via.get(address).map_or(address, String::as_str);
         let outcome = timeout(OPEN_TIMEOUT, self.shake_hands(address, wants_map)).await;
         let outcome = outcome.unwrap_or_else(|late| Err(late.into()));
-        outcome.map_err(|cause| unreachable(address, &cause))?
+        let not_admitted = |error: Error| if error.is_final() { error.caused_by(Cause::NotAdmitted) } else { error };
+        outcome.map_err(|cause| unreachable(address, &cause))?.map_err(not_admitted)
     }
 
     async fn shake_hands(&self, address: &str, wants_map: bool) -> io::Result<Result<Opened, Error>> {
@@ -61,13 +64,9 @@ impl Network {
 
     /// Reigns, maps and sessions start again in a new world, so a client that went on there could lose or repeat requests.
     fn check_world(&self, address: &str, theirs: Option<u32>) -> Result<(), Error> {
-        match theirs {
-            None if self.world.get().is_some() => Err(still_starting(address)),
-            Some(theirs) if theirs != *self.world.get_or_init(|| theirs) => Err(Code::Denied.because(format!(
-                "the node at {address} is of another world than this client began in, as after a restore: connect a new client"
-            ))),
-            _ => Ok(()),
-        }
+        let Some(theirs) = theirs else { return self.world.get().map_or(Ok(()), |_| Err(still_starting(address))) };
+        let own = *self.world.get_or_init(|| theirs);
+        if own == theirs { Ok(()) } else { Err(Error::other_world(own, theirs)) }
     }
 
     /// Only a client's first link asks for the map: a large cluster's is far too big to send on each.
@@ -78,22 +77,28 @@ impl Network {
     }
 
     /// Opens whichever of `addresses` answers first. It starts with a random one, to spread clients out.
+    /// One refusal does not end it, since a stranger may have taken over that address.
     pub async fn open_any(self: &Arc<Self>, addresses: &[&String]) -> Result<(Opened, Arc<ShardMap>), Error> {
         let mut failure = Code::Invalid.because("the cluster file names no node");
         let (before, after) = addresses.split_at(self.nonce as usize % addresses.len().max(1));
         let mut untried = after.iter().chain(before);
-        let mut attempts = JoinSet::new();
+        let (mut attempts, mut refusals) = (JoinSet::new(), Vec::new());
         loop {
             if let Some(&address) = untried.next() {
                 let (network, address) = (self.clone(), address.clone());
                 attempts.spawn(async move { network.open_first(&address).await });
             }
             match timeout(OPEN_STAGGER, attempts.join_next()).await {
-                Ok(None) => return Err(failure),
+                Ok(None) => return Err(refusals.pop().unwrap_or(failure)),
                 Ok(Some(Ok(Err(error)))) if error.code == Code::Refused => {
                     if *failure.cause() != Cause::CutOff {
                         failure = error;
                     }
+                }
+                Ok(Some(Ok(Err(error))))
+                    if refusals.len() + 1 < REFUSALS_MAX || *error.cause() == Cause::OtherWorld =>
+                {
+                    refusals.push(error)
                 }
                 Ok(Some(Ok(answer))) => return answer,
                 Ok(Some(Err(_))) | Err(_) => {}

@@ -160,8 +160,8 @@ impl Follows {
 
     /// Asks for as many as this shard's part of `AWAITED_BYTES` has room for. The session follows `in_all` objects.
     pub fn send(&mut self, shard: ShardId, routes: &Routes, in_all: usize, outbox: &mut Outbox) {
-        let (route, takes_changes) = (routes.route(shard), routes.map().format.has_streams_of_changes());
-        self.parts.send(shard, route, takes_changes, outbox);
+        let route = routes.route(shard);
+        self.parts.send(shard, route, outbox);
         if self.added.is_empty() && self.awaited.is_empty() {
             self.least_bytes = 0;
             return;
@@ -181,12 +181,7 @@ impl Follows {
             for id in ids {
                 self.objects.get_mut(id).expect("just kept").asked.get_or_insert(number);
             }
-            let (reign, ids) = (route.reign, ids.to_vec());
-            let question = match takes_changes {
-                true => ToNode::FollowChanges { shard, reign, number, ids },
-                false => ToNode::Follow { shard, reign, number, ids },
-            };
-            outbox.put(route.node, &question);
+            outbox.put(route.node, &ToNode::FollowChanges { shard, reign: route.reign, number, ids: ids.to_vec() });
         }
     }
 }

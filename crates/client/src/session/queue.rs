@@ -26,6 +26,9 @@ pub struct Queue {
     slots: VecDeque<Option<Pending>>,
     len: usize,
     weight: usize,
+    /// The newest request that has been answered. Earlier ones have reached the owner too, and this is their weight.
+    arrived: u64,
+    arrived_weight: usize,
 }
 
 impl Queue {
@@ -41,6 +44,22 @@ impl Queue {
         self.weight
     }
 
+    /// The first request that may still be on its way, and the weight of all such.
+    pub fn under_way(&self) -> Option<(&Pending, usize)> {
+        let first = self.slots.range(self.position(self.arrived + 1)..).flatten().next()?;
+        Some((first, self.weight - self.arrived_weight))
+    }
+
+    /// Call before `remove`, when the owner has answered this request.
+    #[inline]
+    pub fn note_arrived(&mut self, seq: u64) {
+        if seq > self.arrived {
+            let newly = self.slots.range(self.position(self.arrived + 1)..).flatten();
+            self.arrived_weight += newly.take_while(|it| it.request.seq <= seq).map(|it| it.weight).sum::<usize>();
+            self.arrived = seq;
+        }
+    }
+
     pub fn first_seq(&self) -> Option<u64> {
         self.seqs.front().copied()
     }
@@ -53,6 +72,7 @@ impl Queue {
     pub fn push(&mut self, pending: Pending) {
         self.len += 1;
         self.weight += pending.weight;
+        self.arrived_weight += if pending.request.seq <= self.arrived { pending.weight } else { 0 };
         self.seqs.push_back(pending.request.seq);
         self.slots.push_back(Some(pending));
     }
@@ -74,6 +94,7 @@ impl Queue {
         let pending = self.slots[at].take()?;
         self.len -= 1;
         self.weight -= pending.weight;
+        self.arrived_weight -= if seq <= self.arrived { pending.weight } else { 0 };
         while self.slots.pop_front_if(|slot| slot.is_none()).is_some() {
             self.seqs.pop_front();
         }

@@ -109,16 +109,9 @@ impl Session {
         }
     }
 
-    /// The streams that have yet to be answered begin again, in the later format's way.
     fn handle_format(&mut self, format: Format) {
-        if self.map().format >= format {
-            return;
-        }
-        self.routes.set_map(ShardMap { format, ..ShardMap::clone(self.map()) }.into());
-        for shard in 0..self.lanes.len() as ShardId {
-            if !self.lanes[shard as usize].follows.parts.is_empty() {
-                self.touch(shard).follows.parts.ask_again();
-            }
+        if self.map().format < format {
+            self.routes.set_map(ShardMap { format, ..ShardMap::clone(self.map()) }.into());
         }
     }
 
@@ -170,6 +163,7 @@ impl Session {
     #[inline]
     fn handle_answer(&mut self, now: Micros, shard: ShardId, seq: u64, outcome: Outcome) -> Option<Micros> {
         let lane = &mut self.lanes[shard as usize];
+        lane.queue.note_arrived(seq);
         let pending = lane.queue.remove(seq)?;
         let sent = pending.first_sent;
         lane.restraint.note_answered(pending.weight, now);
@@ -259,9 +253,9 @@ impl Session {
             }
             // A batch that held a moved request was refused whole.
             self.touch(from).restart();
-            let lane = self.touch(to);
+            let (format, lane) = (self.routes.map().format, self.touch(to));
             lane.wake(now);
-            lane.push(pending);
+            lane.push(pending, format);
         }
     }
 }

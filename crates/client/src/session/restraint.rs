@@ -3,7 +3,7 @@
 //! A request that is refused here costs the cluster nothing, and its caller no wait. A busy shard names its rate. But large
 //! requests can pile up before they reach it, in the client's own links, so their bytes are judged by its answers.
 
-use super::queue::Queue;
+use super::queue::{Pending, Queue};
 use lanternfall_model::{Allowance, MS, Micros, SECOND};
 
 /// An owner repeats its notice many times in this while it is busy.
@@ -48,15 +48,16 @@ impl Restraint {
         }
     }
 
-    /// Whether a request is large, and would spend over half of its time behind those that are `waiting`.
+    /// Whether a request is large, and would spend over half of its time behind those that have yet to reach the owner.
     #[inline]
     pub fn is_backed_up(&mut self, weight: usize, timeout: Micros, waiting: &Queue, now: Micros) -> bool {
-        let is_standing = || waiting.iter().next().and_then(|it| it.first_sent).is_some_and(|at| now >= at + BURST);
-        weight >= LARGE_BYTES && is_standing() && {
-            self.set_time(now);
-            let per_second = self.answered_bytes.max(self.best_bytes).max(ANSWERED_BYTES_MIN);
-            waiting.weight() as u64 * SECOND > per_second * timeout / 2
-        }
+        let is_standing = |(first, _): &(&Pending, usize)| first.first_sent.is_some_and(|at| now >= at + BURST);
+        weight >= LARGE_BYTES
+            && waiting.under_way().filter(is_standing).is_some_and(|(_, bytes)| {
+                self.set_time(now);
+                let per_second = self.answered_bytes.max(self.best_bytes).max(ANSWERED_BYTES_MIN);
+                bytes as u64 * SECOND > per_second * timeout / 2
+            })
     }
 
     #[inline]

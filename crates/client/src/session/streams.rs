@@ -50,6 +50,8 @@ pub struct Stream {
     acting_for: Option<Principal>,
     /// The numbers of its parts, by their regions.
     parts: BTreeMap<Name, u64>,
+    /// The avatars that it has no room for.
+    crowd: BTreeSet<Name>,
     /// Present while its reader is behind: the rounds whose owners have paused, and have yet to be told to go on.
     paused: Option<Vec<(NodeId, Round)>>,
     orders: Orders,
@@ -292,7 +294,7 @@ impl Parts {
         }
     }
 
-    pub fn send(&mut self, shard: ShardId, route: &Route, can_resume: bool, outbox: &mut Outbox) {
+    pub fn send(&mut self, shard: ShardId, route: &Route, outbox: &mut Outbox) {
         if !self.has_unasked {
             return;
         }
@@ -301,11 +303,7 @@ impl Parts {
             (part.round, part.stage, part.next_number) = (part.round + 1, Stage::Asked, None);
             let round = Round { shard, part: *number, number: part.round };
             let wanted = Box::new(part.wanted.clone());
-            let ask = if can_resume {
-                Ask::Resume(route.reign, wanted, part.cursor)
-            } else {
-                Ask::Begin(route.reign, wanted)
-            };
+            let ask = Ask::Resume(route.reign, wanted, part.cursor);
             outbox.put(route.node, &ToNode::Stream(round, ask));
         }
     }
@@ -318,7 +316,10 @@ impl Session {
             return self.events.push_back(Event::Region { tag, update: Err(error) });
         }
         let (parts, orders) = Default::default();
-        self.streams.by_tag.insert(tag, Stream { region: region.clone(), acting_for, parts, paused: None, orders });
+        self.streams.by_tag.insert(
+            tag,
+            Stream { region: region.clone(), acting_for, parts, crowd: BTreeSet::new(), paused: None, orders },
+        );
         self.add_part(now, tag, region);
     }
 
@@ -443,7 +444,11 @@ impl Session {
             },
             News::Avatars(avatars) => self.set_avatars(now, tag, avatars),
             News::Came(avatar) => self.add_avatar(now, tag, avatar),
-            News::Went(avatar) => self.remove_avatar(tag, &avatar),
+            News::Went(avatar) => {
+                self.remove_avatar(tag, &avatar);
+                let next = self.streams.by_tag.get_mut(&tag).and_then(|stream| stream.crowd.pop_first());
+                next.into_iter().for_each(|next| self.add_avatar(now, tag, next));
+            }
             News::Refused(error) => self.refuse_region(tag, error),
             News::Emit(emit) if is_for_wearer(&emit) && part.wanted.region != region_of(&emit.id) => {
                 self.hear_copy(tag, emit)
@@ -483,7 +488,9 @@ impl Session {
             RegionUpdate::Missed { region } if region == own => orders.is_synced = false,
             RegionUpdate::Emit(emit) if emit.order > 0 => {
                 let order = std::mem::take(&mut emit.order);
-                if orders.is_passed(&emit.id, order, |id| self.routes.shard_of(id)) && orders.is_synced {
+                let map = self.routes.map();
+                let shard_of = |id: &str| (map.shard_of(id).first_slot, map.last_slot(map.shard_of(id).first_slot));
+                if orders.is_passed(&emit.id, order, shard_of) && orders.is_synced {
                     for word in
                         [RegionUpdate::Synced { region: own.clone() }, RegionUpdate::Missed { region: own.clone() }]
                     {
@@ -541,6 +548,7 @@ impl Session {
     }
 
     fn set_avatars(&mut self, now: Micros, tag: u64, avatars: Vec<Name>) {
+        self.streams.by_tag.get_mut(&tag).into_iter().for_each(|stream| stream.crowd.clear());
         let known = self.streams.by_tag[&tag].parts.keys();
         for avatar in Vec::from_iter(known.filter(|known| avatars.binary_search(known).is_err()).cloned()) {
             self.remove_avatar(tag, &avatar);
@@ -549,16 +557,22 @@ impl Session {
     }
 
     fn add_avatar(&mut self, now: Micros, tag: u64, avatar: Name) {
-        let parts = &self.streams.by_tag[&tag].parts;
-        if !parts.contains_key(&avatar) && parts.len() <= limits::AVATARS_PER_STREAM {
+        let Some(stream) = self.streams.by_tag.get_mut(&tag).filter(|it| !it.parts.contains_key(&avatar)) else {
+            return;
+        };
+        if stream.parts.len() <= limits::AVATARS_PER_STREAM {
             self.add_part(now, tag, avatar);
+        } else {
+            stream.crowd.insert(avatar);
         }
     }
 
     /// An avatar with the region's own name has no part, since the region's shows it.
     fn remove_avatar(&mut self, tag: u64, avatar: &Name) {
         let stream = self.streams.by_tag.get_mut(&tag).filter(|stream| stream.region != *avatar);
-        let Some(number) = stream.and_then(|stream| stream.parts.remove(avatar)) else { return };
+        let Some(stream) = stream else { return };
+        stream.crowd.remove(avatar);
+        let Some(number) = stream.parts.remove(avatar) else { return };
         self.streams.part_count -= 1;
         self.remove_part(avatar, number).hear(News::Away, &mut self.events);
     }

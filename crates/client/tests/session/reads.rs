@@ -43,7 +43,9 @@ fn following_resumes_with_a_new_owner_and_never_goes_back() {
     stage.fail_over("a");
     stage.run(400 * MS);
     let new_owner = stage.shard("a").owner;
-    assert!(stage.sent.iter().any(|sent| matches!(sent, (to, ToNode::Follow { reign: 2, .. }) if *to == new_owner)));
+    assert!(
+        stage.sent.iter().any(|sent| matches!(sent, (to, ToNode::FollowChanges { reign: 2, .. }) if *to == new_owner))
+    );
     stream(&mut stage, 5);
     stream(&mut stage, 6);
     assert_eq!(shown(&stage), [Some(5), None, Some(6)]);
@@ -216,7 +218,7 @@ fn follow_over_a_narrow_line(stage: &mut Stage, version: u64, sizes: &[usize]) -
     for _ in 0..60 {
         stage.run(50 * MS);
         let asked = stage.sent.drain(..).flat_map(|(_, sent)| match sent {
-            ToNode::Follow { ids, .. } => ids,
+            ToNode::FollowChanges { ids, .. } => ids,
             _ => Vec::new(),
         });
         let asked = Vec::from_iter(asked.map(|id| (sizes[ids.binary_search(&id).unwrap()], id)));
@@ -296,6 +298,6 @@ fn follows_that_a_split_has_moved_leave_their_shard_room_for_new_ones() {
 
     stage.session.follow(stage.now, stays.as_str().into()).unwrap();
     stage.run(500 * MS);
-    let asks = |sent: &ToNode| matches!(sent, ToNode::Follow { ids, .. } if ids.iter().any(|id| id == stays));
+    let asks = |sent: &ToNode| matches!(sent, ToNode::FollowChanges { ids, .. } if ids.iter().any(|id| id == stays));
     assert!(stage.sent.iter().any(|(_, sent)| asks(sent)));
 }

@@ -201,3 +201,28 @@ fn any_request_that_is_too_large_for_a_frame_is_refused_unsent() {
         assert_eq!((stage.code(tag), stage.requests_sent()), (Some(Code::Limit), 0));
     }
 }
+
+/// Bug 11414.
+#[test]
+fn requests_that_the_owner_has_long_had_are_no_backlog() {
+    let mut stage = warm();
+    let large = |name: &str| {
+        let args = Packed::text(&"x".repeat(4_000));
+        Call::new("a", Op::Event { name: name.into(), args, avatar: None, offer: None })
+    };
+    let mut frames = Vec::new();
+    for _ in 0..300 {
+        // Their handlers sleep. Small ones are never refused, and enough of them spend the reserve.
+        (0..60).for_each(|_| _ = stage.submit(event("a", ENDLESS).timeout_ms(60_000)));
+        frames.push(stage.submit(large("touch")));
+        stage.run(10 * MS);
+    }
+    assert_eq!(frames.iter().filter(|tag| stage.code(**tag).is_some()).count(), 0);
+    // Bytes that draw no answer at all still are.
+    let unheard = Vec::from_iter((0..300).flat_map(|_| {
+        stage.run(MS);
+        [(); 10].map(|()| stage.submit(large(ENDLESS)))
+    }));
+    stage.run(MS);
+    assert!(unheard.iter().any(|tag| stage.outcomes.contains_key(tag) && stage.code(*tag) == Some(Code::Overloaded)));
+}

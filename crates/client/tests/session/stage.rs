@@ -182,7 +182,7 @@ impl Stage {
                 ToNode::Locate { shard } => self.locate(node, shard),
                 ToNode::WantMap { .. } => ToClient::Map(MapNews::Whole(self.map.clone())),
                 ToNode::Batch(batch) => self.take_batch(node, batch),
-                ToNode::Follow { shard, number, .. } => ToClient::Following { shard, number },
+                ToNode::FollowChanges { shard, number, .. } => ToClient::Following { shard, number },
                 _ => continue,
             };
             self.transmit(node, false, wire::encode(&answer));

@@ -95,6 +95,10 @@ pub enum Cause {
     TightBound,
     /// The object is a banned creator's.
     Suspended,
+    /// The node is of another world than the client.
+    OtherWorld,
+    /// The client has no way to any owner, as when the cluster refuses its handshake. No node sends this.
+    NotAdmitted,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -142,9 +146,18 @@ impl Error {
         Code::Timeout.because("no answer came in time; the request may have applied, or may yet, once")
     }
 
+    /// What a client of the world `own` is told by a node of the world `theirs`.
+    pub fn other_world(own: u32, theirs: u32) -> Error {
+        let advice = "after a restore, connect a new client with a new client file";
+        let message =
+            format!("this client belongs to world {own}, and the node is of another world, {theirs}; {advice}");
+        Code::Denied.because(message).caused_by(Cause::OtherWorld)
+    }
+
     /// Whether every try of the request under one key ends so. Any other error says nothing of a try that is in doubt.
     pub fn is_final(&self) -> bool {
-        let is_for_one_try = self.code.is_transient() || self.code == Code::Expired || *self.cause() == Cause::Revoked;
+        let has_met_no_key = matches!(self.cause(), Cause::Revoked | Cause::OtherWorld | Cause::NotAdmitted);
+        let is_for_one_try = self.code.is_transient() || self.code == Code::Expired || has_met_no_key;
         !is_for_one_try || self.had_effect || *self.cause() == Cause::Kept
     }
 

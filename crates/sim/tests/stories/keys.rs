@@ -6,6 +6,7 @@ use lanternfall_model::protocol::{Key, Op, Relay, Transfer};
 use lanternfall_model::{Code, Error, Items, MS, Name, OPERATOR, Principal, SECOND, script_object_id};
 use lanternfall_sim::Cluster;
 use lanternfall_sim::cluster::{RequestId, Setup, create_op, event_op};
+use lanternfall_sim::rolling::{NEWER, OLDER};
 use lanternfall_world::PeerMessage;
 use serde_json::json;
 
@@ -112,4 +113,28 @@ fn a_key_means_the_same_in_quotes() {
     };
     let keys = ["\"new\"", "new", "next", "\"next\""];
     assert_eq!(keys.map(|key| ring(&mut cluster, key)), [1, 1, 2, 2]);
+}
+
+/// Bugs 11411 and 11419.
+#[test]
+fn a_long_key_means_the_same_in_quotes_even_to_a_client_that_has_not_heard_of_the_finish() {
+    let mut cluster = Cluster::ready(Setup { formats: OLDER, ..Setup::new(5, 1) });
+    cluster.deploy("till", "return { ring = function(self) self.state.n += 1 return self.state.n end }").unwrap();
+    cluster.create("r:till", Some("till"), json!({ "n": 0 }), &[]).unwrap();
+    let client = cluster.add_client(Principal::operator(), false);
+    let ring_all = |cluster: &mut Cluster, keys: &[&String]| {
+        let ring = |key: &&String| {
+            Call::new("r:till", event_op("ring", json!(null), None, None)).key(Key::Caller((*key).clone()))
+        };
+        let requests = Vec::from_iter(keys.iter().map(|key| cluster.submit(client, ring(key))));
+        Vec::from_iter(requests.into_iter().map(|request| cluster.wait_for_result(request).unwrap()))
+    };
+    let [old, short, long] = [("o", 300), ("s", 255), ("l", 999)].map(|(letter, length)| letter.repeat(length));
+    let [quoted_old, quoted_short, quoted_long] = [&old, &short, &long].map(|key| format!("\"{key}\""));
+    assert_eq!(ring_all(&mut cluster, &[&quoted_old, &"behind".into(), &quoted_old]), [1, 2, 1]);
+    crate::rolling::roll(&mut cluster, NEWER);
+    assert_eq!(ring_all(&mut cluster, &[&quoted_old]), [1]);
+    crate::rolling::finish(&mut cluster);
+    let keys = [&quoted_short, &short, &long, &quoted_long, &quoted_old];
+    assert_eq!(ring_all(&mut cluster, &keys), [3, 3, 4, 4, 1]);
 }

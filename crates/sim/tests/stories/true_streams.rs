@@ -534,3 +534,23 @@ fn a_creator_resumes_a_stream_within_ten_seconds_of_losing_its_gateway() {
     cluster.run_for(SECOND);
     assert!(updates(&cluster, late).next().is_some());
 }
+
+/// Bug 11417.
+#[test]
+fn a_stream_stays_full_while_its_region_has_more_avatars_than_it_can_show() {
+    let mut cluster = world();
+    let all = Vec::from_iter((0..limits::AVATARS_PER_STREAM + 30).map(|number| format!("guest{number:05}")));
+    call_all(&mut cluster, &all, &create_op(None, json!({}), &[]));
+    // Ten of those that do not fit come after the stream has begun, and sort before all others.
+    call_all(&mut cluster, &all[10..], &place(Some("hall")));
+    let client = watcher(&mut cluster, |cluster, client| cluster.follow_region(client, 1, "hall"));
+    call_all(&mut cluster, &all[..10], &place(Some("hall")));
+    call_all(&mut cluster, &all[100..125], &place(None));
+    cluster.run_for(10 * SECOND);
+    let change = |update: &RegionUpdate| match update {
+        RegionUpdate::Spawn(_) => 1,
+        RegionUpdate::Delete { .. } => -1,
+        _ => 0,
+    };
+    assert_eq!(updates(&cluster, client).map(change).sum::<i64>(), limits::AVATARS_PER_STREAM as i64);
+}

@@ -25,6 +25,8 @@ impl Owner {
 
     fn take_frame(&mut self, job: &Job, frame: &Frame, sent_ms: Option<u64>, cx: &mut Context) -> Outcome {
         let may_be_resent = job.may_predate_reign || cx.link.now < self.books.serving_since + HANDOVER_SPAN;
+        // A sender's estimate runs ahead of a clock that has stood still, and must not outdate the next sender's frames.
+        let sent_ms = sent_ms.map(|at_ms| at_ms.min(self.books.now_ms));
         let sending =
             sent_ms.map(|at_ms| Sending { at_ms, age: self.books.now_ms.saturating_sub(at_ms).saturating_mul(MS) });
         if sending.is_some_and(|sending| sending.age > HANDOVER_SPAN && sending.at_ms < self.books.clock_ms_since) {

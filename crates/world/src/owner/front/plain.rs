@@ -118,7 +118,9 @@ impl Owner {
         let keys = Vec::from_iter(keys.into_iter().map(|key| self.usual_spelling(&job, key)));
         let end = keys.iter().rposition(|key| self.is_key_taken(&job, key)).map_or(0, |last| last + 1);
         let taken = Packed::text(&("1".repeat(end) + &"0".repeat(keys.len() - end)));
-        let outcome = keys.into_iter().take(end).try_for_each(|key| self.close_key(&job, key, cx));
+        let outcome = keys[..end].iter().try_for_each(|key| self.close_key(&job, key.clone(), cx));
+        let rest = &keys[end.saturating_sub(1)..];
+        let outcome = outcome.and_then(|()| rest.windows(2).try_for_each(|pair| self.keep_behind(&job, pair, cx)));
         let unlogged = Some(before).filter(|_| self.books.revision == before);
         self.answer(job.origin, outcome.map(|()| Reply::Result { result: taken, version: 0 }), unlogged, cx);
     }

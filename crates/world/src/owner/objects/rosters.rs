@@ -46,9 +46,17 @@ impl Owner {
         self.remove_roster_if_empty(id, cx);
         if self.readers.streams.count_of(id) > 0 {
             self.books.emit_with_turn(Outgoing::Roster(region_of(id).into(), Box::new(news)));
-            // A stream forgets those for whom it had no room.
-            if has_gone && self.books.store_of(id, &AVATARS).is_some_and(|it| it.len() == limits::AVATARS_PER_STREAM) {
-                self.show_roster(region_of(id).into());
+            // A stream knows at least the first avatars by name, as many as it has room for. One more may now be among those.
+            let (roster, start) = (self.books.store_of(id, &AVATARS).filter(|_| has_gone), Name::default());
+            if let Some(roster) = roster.filter(|it| it.len() >= limits::AVATARS_PER_STREAM) {
+                let last = roster.entries_after(&start).nth(limits::AVATARS_PER_STREAM - 1).map(|(avatar, _)| avatar);
+                // A client of 0.4.0 forgets those for whom it had no room.
+                let all_fit = roster.len() == limits::AVATARS_PER_STREAM;
+                let news = last.map(|avatar| Outgoing::Roster(region_of(id).into(), Box::new(News::Came(avatar))));
+                news.into_iter().for_each(|news| self.books.emit_with_turn(news));
+                if all_fit {
+                    self.show_roster(region_of(id).into());
+                }
             }
         }
     }

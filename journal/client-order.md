@@ -1,0 +1,23 @@
+# The order of overlapping calls over HTTP
+
+**The problem.** 0.4.0's clients let a call go once the head of the earlier batch had come, or after a fixed wait. A head proves only that the calls have left one gateway.
+So [behind a balancer](bugs/11405-overlapping-calls-change-places.md), a tenth of one avatar's events changed places with no fault, and the manual said "usually".
+
+| Option | Verdict |
+|---|---|
+| Wait for the earlier calls' answers | Right, but a handler that sleeps would hold back every later call to its object, and one that waits for such a call would never end. |
+| Hold the head until every owner has the calls | One dead shard would delay all the batch's objects. |
+| Carry copies of all unanswered calls in each later batch | It needs nothing of the node, but a slow cluster would get up to three times the load. |
+| Number each client's calls, and sort them at the owner | A new format, and state for each HTTP caller at each owner. |
+| **Wait for the answers, or for word that the owner has started the calls** | Chosen. |
+
+A gateway learns of a start with no new message. An owner starts one session's requests to an object in order, so the answer to a later read proves it. The gateway asks only for calls that are still open after 50 ms, once for each object.
+A lone call keeps its own route, which can say nothing before its answer. If later calls wait for it for 50 ms, they take a copy of it along, under its key.
+
+All attempts now pass one queue, in which a call keeps its place through its resends. That replaced a queue for each node, and three rules about heads and other nodes.
+
+**What is left.** A call that the owner turns away after it has left with later ones is resent behind them. Closing its key, as a frame does, would turn each overload into failures for callers who do not care about order.
+
+## Rates
+
+To be measured.
