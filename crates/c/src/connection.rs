@@ -68,10 +68,12 @@ impl Connection {
 
     /// `copy` takes the caller's arguments.
     pub fn send(&self, tag: u64, copy: impl FnOnce(&mut Arguments) -> Result<Job, Error>) {
+        let outbox = &self.own_answers().outbox;
+        let polled = outbox.polled();
         if !self.is_inherited() {
-            self.inbox.post(|arguments| Command::Start(tag, arguments.check_room().and_then(|()| copy(arguments))));
-        } else if self.own_answers().outbox.admit(tag) {
-            self.own_answers().outbox.responder(tag).fail(inherited());
+            self.inbox.post(|into| Command::Start { tag, polled, job: into.check_room().and_then(|()| copy(into)) });
+        } else if outbox.admit(tag, polled) {
+            outbox.responder(tag).fail(inherited());
         }
     }
 

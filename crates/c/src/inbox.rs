@@ -32,8 +32,12 @@ pub enum Job {
 }
 
 pub enum Command {
-    /// With the request's tag.
-    Start(u64, Result<Job, Error>),
+    Start {
+        tag: u64,
+        /// How many answers had been polled by then.
+        polled: usize,
+        job: Result<Job, Error>,
+    },
     /// Every watch that was asked for before this cancel has been seen.
     EndCancel(Cancel),
     Close,

@@ -48,7 +48,9 @@ struct Watches {
 struct Shared {
     mail: Mutex<Mail>,
     bell: Arc<Bell>,
-    unpolled: AtomicUsize,
+    /// How many answers have come in all, and how many of them have been polled.
+    posted: AtomicUsize,
+    polled: AtomicUsize,
     watches: Mutex<Watches>,
 }
 
@@ -66,7 +68,7 @@ impl Outbox {
     fn post(&self, write: impl FnOnce(&mut Vec<u8>) -> Letter) {
         let mut mail = lock(&self.0.mail);
         let letter = write(&mut mail.text);
-        self.0.unpolled.fetch_add(usize::from(!matches!(letter, Letter::Overloaded(_))), Relaxed);
+        self.0.posted.fetch_add(usize::from(!matches!(letter, Letter::Overloaded(_))), Relaxed);
         mail.letters.push_back(letter);
         if mail.letters.len() == 1 {
             drop(mail);
@@ -74,9 +76,13 @@ impl Outbox {
         }
     }
 
-    /// Says whether a request may start, or else answers it with `overloaded`.
-    pub fn admit(&self, tag: u64) -> bool {
-        let has_room = self.0.unpolled.load(Relaxed) < UNPOLLED;
+    pub fn polled(&self) -> usize {
+        self.0.polled.load(Relaxed)
+    }
+
+    /// Says whether a request may start, or else answers it with `overloaded`. `polled` is from when it was made.
+    pub fn admit(&self, tag: u64, polled: usize) -> bool {
+        let has_room = self.0.posted.load(Relaxed).wrapping_sub(polled) < UNPOLLED;
         if !has_room {
             self.post(|_| Letter::Overloaded(tag));
         }
@@ -266,11 +272,11 @@ impl Reader {
         loop {
             match self.next_letter()? {
                 Letter::Answer(place) => {
-                    self.outbox.0.unpolled.fetch_sub(1, Relaxed);
+                    self.outbox.0.polled.fetch_add(1, Relaxed);
                     return Some(Line::InMail(place));
                 }
                 Letter::Watch(lines) => {
-                    self.outbox.0.unpolled.fetch_sub(1, Relaxed);
+                    self.outbox.0.polled.fetch_add(1, Relaxed);
                     self.watches.push(lines);
                 }
                 Letter::Overloaded(tag) => {

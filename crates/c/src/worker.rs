@@ -78,8 +78,8 @@ async fn serve(client: Client, router: Router, inbox: &Inbox, outbox: &Outbox) {
         batch = inbox.exchange(batch).await;
         for (count, command) in (1..).zip(batch.commands.drain(..)) {
             match command {
-                Command::Start(tag, _) if !outbox.admit(tag) => {}
-                Command::Start(tag, job) => {
+                Command::Start { tag, polled, .. } if !outbox.admit(tag, polled) => {}
+                Command::Start { tag, job, .. } => {
                     let responder = outbox.responder(tag);
                     match crate::guarded(|| start_job(&client, &router, tag, job?, &batch.arguments)) {
                         Some(Ok(Started::Answer(body))) => _ = answers.spawn(async { responder.answer(body.await) }),
