@@ -1296,7 +1296,14 @@ paths:
       description: After a start it also waits, for 10 s at most, until the node has taken its own shards back.
       security: []
       responses:
-        "200": { $ref: "#/components/responses/Done" }
+        "200":
+          description: It is ready.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  restoring: { const: true, description: Only while a restore has not finished with one of its shards. }
         default: { $ref: "#/components/responses/Error" }
 components:
   securitySchemes:

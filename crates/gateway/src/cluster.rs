@@ -229,7 +229,7 @@ impl Returns {
 }
 
 pub async fn readiness(State(gateway): Shared) -> Answer<Json<Value>> {
-    let Status { node, why_unready, map, owned, .. } = gateway.status().await?;
+    let Status { node, why_unready, map, owned, gauges, .. } = gateway.status().await?;
     if let Some(cause) = why_unready {
         Err(Code::Refused.because(format!("this node is not ready: {cause}")))?;
     }
@@ -239,7 +239,8 @@ pub async fn readiness(State(gateway): Shared) -> Answer<Json<Value>> {
     if gateway.returns.lock().expect("no holder panics").is_worth_waiting(away, Instant::now()) {
         Err(Code::Refused.because("this node is taking its shards back"))?;
     }
-    Ok(Json(json!({})))
+    // The node is ready even so, since a restore needs to reach it.
+    Ok(Json(if gauges.restoring_shards > 0 { json!({ "restoring": true }) } else { json!({}) }))
 }
 
 #[cfg(test)]

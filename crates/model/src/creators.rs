@@ -36,6 +36,11 @@ impl BanMarks {
         self
     }
 
+    /// Whether a revoked number is one of the two marks of a ban that has been lifted. No name is needed to tell that.
+    pub fn is_of_lifted_ban(number: u64, has: impl Fn(&u64) -> bool) -> bool {
+        number >> 62 == 0b10 && has(&(number ^ 1))
+    }
+
     #[inline]
     pub fn is_banned(self) -> bool {
         self.next % 2 == 1

@@ -92,3 +92,13 @@ fn replace(path: &Path, contents: &impl Serialize) -> anyhow::Result<()> {
     };
     write().with_context(|| format!("cannot write {}", path.display()))
 }
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn a_cursor_may_have_a_byte_order_mark() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        std::fs::write(&file, "\u{feff}12\r\n").unwrap();
+        assert_eq!(super::read(file.path()).unwrap(), Some(12));
+    }
+}

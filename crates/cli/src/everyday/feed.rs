@@ -2,8 +2,9 @@
 
 use super::Common;
 use super::cursor::{self, Landmark};
+use super::uplink::Uplink;
 use crate::terminal::{self, warn};
-use lanternfall_client::{Client, transport};
+use lanternfall_client::transport;
 use lanternfall_model::messages::{FeedEntry, KeyedEntry, KeyedPage};
 use lanternfall_model::{Code, Error, limits};
 use std::path::{Path, PathBuf};
@@ -85,12 +86,13 @@ impl Service {
 }
 
 /// A follower sits out the cluster's outages.
-async fn next_page(client: &Client, creator: &str, after: Option<u64>, follows: bool) -> Result<KeyedPage, Error> {
+async fn next_page(uplink: &Uplink<'_>, creator: &str, after: Option<u64>, follows: bool) -> Result<KeyedPage, Error> {
     loop {
-        match client.keyed_feed_of(creator, after, limits::LIST_PAGE as u32).await {
+        match uplink.client().keyed_feed_of(creator, after, limits::LIST_PAGE as u32).await {
             Err(error) if follows && matches!(error.code, Code::Timeout | Code::Refused | Code::Overloaded) => {
                 warn(format_args!("the feed cannot be read just now: {error}"));
                 tokio::time::sleep(10 * POLL_INTERVAL).await;
+                uplink.renew().await?;
             }
             page => return page,
         }
@@ -98,7 +100,13 @@ async fn next_page(client: &Client, creator: &str, after: Option<u64>, follows: 
 }
 
 /// Refuses a cursor whose landmark is not in this feed. Where the cursor itself is not, its first page is refused.
-async fn check_landmark(client: &Client, creator: &str, path: &Path, cursor: u64, follows: bool) -> Result<(), Error> {
+async fn check_landmark(
+    uplink: &Uplink<'_>,
+    creator: &str,
+    path: &Path,
+    cursor: u64,
+    follows: bool,
+) -> Result<(), Error> {
     let Some(landmark) = Landmark::beside(path).filter(|landmark| landmark.goes_with(cursor)) else { return Ok(()) };
     let of_another = || {
         Code::Conflict.because("this cursor is of another feed, or another world's: remove its file, or name another")
@@ -106,7 +114,7 @@ async fn check_landmark(client: &Client, creator: &str, path: &Path, cursor: u64
     if !landmark.is_of(creator) {
         return Err(of_another());
     }
-    let found = match next_page(client, creator, Some(landmark.number.saturating_sub(1)), follows).await {
+    let found = match next_page(uplink, creator, Some(landmark.number.saturating_sub(1)), follows).await {
         Err(error) if error.code == Code::Expired => return Ok(()),
         Err(error) if error.code == Code::Conflict => None,
         page => page?.entries.into_iter().map(|keyed| keyed.entry).find(|entry| entry.number == landmark.number),
@@ -126,16 +134,18 @@ async fn check_landmark(client: &Client, creator: &str, path: &Path, cursor: u64
 
 pub async fn run(args: Args, common: &Common) -> anyhow::Result<()> {
     let mut after = args.cursor.as_deref().map(cursor::read).transpose()?.flatten().max(args.after);
-    let (client, service) = (common.client().await?, args.post.map(|url| Service::new(url, common.timeout())));
-    let creator = args.creator.as_deref().or(client.holder().creator()).unwrap_or(&client.holder().name);
+    let (uplink, service) =
+        (Uplink::open(common, Duration::ZERO).await?, args.post.map(|url| Service::new(url, common.timeout())));
+    let holder = uplink.client().holder().clone();
+    let creator = args.creator.as_deref().or(holder.creator()).unwrap_or(&holder.name);
     if let Some(path) = &args.cursor {
-        check_landmark(&client, creator, path, after.unwrap_or(0), args.follow).await?;
+        check_landmark(&uplink, creator, path, after.unwrap_or(0), args.follow).await?;
     }
-    let mut may_be_mistyped = after.is_none() && creator != client.holder().name;
+    let mut may_be_mistyped = after.is_none() && creator != holder.name;
     loop {
-        let page = next_page(&client, creator, after, args.follow).await?;
+        let page = next_page(&uplink, creator, after, args.follow).await?;
         if std::mem::take(&mut may_be_mistyped) && page.entries.is_empty() {
-            super::creators::check_known(&client, &creator.into(), common).await?;
+            super::creators::check_known(&uplink.client(), &creator.into(), common).await?;
         }
         // With no cursor, the next run would begin at whatever is the oldest by then, and miss what was dropped in between.
         if let (Some(path), Some(first)) = (&args.cursor, page.entries.first()) {

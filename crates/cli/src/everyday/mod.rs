@@ -35,6 +35,7 @@ pub mod tokens;
 mod top;
 mod trace;
 mod upgrade;
+mod uplink;
 mod window;
 mod zones;
 

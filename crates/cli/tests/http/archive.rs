@@ -381,6 +381,56 @@ async fn a_backup_counts_only_with_all_its_parts_and_a_world_that_lacks_a_part_n
     assert_eq!(succeed(command("backup", &new, &dir.join("again.jsonl")))["items"]["coins"], 61_000);
 }
 
+/// Starts both parts of a restore. The second has a cluster file of its own, as on another machine.
+fn restore_in_two_parts(new: &Cluster, dir: &Path, options: &[&str]) -> [Child; 2] {
+    let second_file = new.dir().join("second.json");
+    fs::copy(new.path(), &second_file).unwrap();
+    [("1/2", new.path()), ("2/2", second_file)].map(|(part, file)| {
+        let mut restore = lanternfall();
+        restore.arg("restore").arg(dir).args(options).args(["--part", part, "--timeout-ms", "60000", "--cluster"]);
+        restore.arg(file).stdout(Stdio::null()).spawn().unwrap()
+    })
+}
+
+#[test]
+fn a_part_whose_token_has_ended_succeeds_only_once_the_world_is_open() {
+    let (old, dir, folder) = (Cluster::start(4), tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
+    old.ok(1, "PUT", "/v1/objects/ada", "{}");
+    archive_once(&old, dir.path(), &[]);
+    crate::archive_folder::copy(&old.dir().join("credentials"), &folder.path().join("credentials"));
+    let new = Cluster::start_in(folder, &["--nodes", "4", "--shards-per-node", "1", "--rtt-ms", "200"]);
+    let [mut first, mut second] = restore_in_two_parts(&new, dir.path(), &[]);
+    wait_for("the old token to end", || (new.request(1, "GET", "/v1/whoami", &[], "").0 == 401).then_some(()));
+    signal(first.id(), Signal::STOP);
+    let ended = (0..100).find_map(|_| {
+        std::thread::sleep(std::time::Duration::from_millis(100));
+        second.try_wait().unwrap()
+    });
+    let has_succeeded = ended.is_some_and(|status| status.success());
+    let token = format!("Bearer {}", lanternfall_client::ClusterFile::read(new.path()).unwrap().token);
+    let read = new.request(1, "GET", "/v1/objects/ada", &[("authorization", &token)], "").0;
+    signal(first.id(), Signal::CONT);
+    assert!(!has_succeeded || read == 200, "the second part has succeeded, and a read gets {read}");
+    assert!(first.wait().unwrap().success() && second.wait().unwrap().success());
+}
+
+#[test]
+fn a_restore_in_parts_that_keeps_the_tokens_lifts_no_suspension() {
+    let (old, new, dir) = (Cluster::start(4), Cluster::start(4), tempfile::tempdir().unwrap());
+    old.ok(1, "PUT", "/v1/scripts/till?creator=rook", "return { steal = function() end }");
+    old.ok(1, "PUT", "/v1/objects/den:till", json!({ "script": "till", "creator": "rook" }));
+    for (cluster, is_suspended) in [(&old, true), (&old, false), (&new, true)] {
+        cluster.ok(1, "PUT", "/v1/creators/rook", json!({ "suspended": is_suspended }));
+    }
+    archive_once(&old, dir.path(), &[]);
+    assert!(
+        restore_in_two_parts(&new, dir.path(), &["--keep-tokens"]).iter_mut().all(|it| it.wait().unwrap().success())
+    );
+    // This is answered once every node has all the earlier marks.
+    new.ok(1, "PUT", "/v1/creators/wren", json!({ "suspended": true }));
+    assert_eq!(new.request(1, "POST", "/v1/objects/den:till/events/steal", &[], "{}").0, 403);
+}
+
 #[test]
 fn a_world_that_is_half_restored_from_a_file_never_serves() {
     let (old, dir) = (world::start(), tempfile::tempdir().unwrap());

@@ -2,16 +2,27 @@
 
 use crate::archive::{Archiver, archive_once, audit, backups_in, churn, flip_a_bit, json_lines, try_audit, with};
 use crate::backup::{command, succeed};
-use crate::clocks::{Clock, DAY_S, HOUR_S, time_in};
+use crate::clocks::{Clock, DAY_S, HOUR_S, build_library, time_in};
 use crate::cluster::{Cluster, lanternfall, refusal, wait_for};
 use crate::world;
 use rustix::process::Signal;
 use serde_json::{Value, json};
 use std::fs;
+use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
-use std::process::{Command, Output};
+use std::process::{Child, Command, Output, Stdio};
 
 const AGE: &str = "lanternfall_archive_age_seconds";
+
+/// A command that is killed when this is dropped.
+pub struct Running(pub Child);
+
+impl Drop for Running {
+    fn drop(&mut self) {
+        _ = self.0.kill();
+        _ = self.0.wait();
+    }
+}
 
 fn found(options: &[&str]) -> Cluster {
     Cluster::start_with(&[&["--nodes", "4", "--shards-per-node", "1"], options].concat())
@@ -244,10 +255,25 @@ fn an_archive_with_no_backup_is_too_old_and_so_in_time_is_that_of_a_restored_wor
 }
 
 #[test]
-fn an_archiver_goes_on_through_a_renewal_of_the_certificates() {
+fn an_archiver_and_a_feeds_reader_go_on_through_a_renewal_of_the_certificates() {
     let (mut cluster, dir) = settle(found(&["--tls"]));
     let (archiver, keys) = (Archiver::start(&cluster, &dir, &[]), cluster.dir().join("credentials"));
     archiver.unread_backup();
+    cluster.ok(
+        1,
+        "PUT",
+        "/v1/scripts/till",
+        r#"return { sell = function() world.emit("sold", 1, { keep = true }) end }"#,
+    );
+    cluster.ok(1, "PUT", "/v1/objects/town:till", json!({ "script": "till" }));
+    let (cursor, mut feed) = (dir.with_extension("cursor"), lanternfall());
+    feed.args(["feed", "--follow", "--cursor"]).arg(&cursor).arg("--cluster").arg(cluster.path());
+    let _reader = Running(feed.stdout(Stdio::null()).spawn().unwrap());
+    let sell = |cluster: &Cluster, number: &str| {
+        cluster.ok(1, "POST", "/v1/objects/town:till/events/sell", "{}");
+        wait_for("the sale to be read", || fs::read_to_string(&cursor).ok().filter(|read| read.trim() == number));
+    };
+    sell(&cluster, "1");
     for step in ["1", "2"] {
         assert!(
             lanternfall().arg("credentials").arg(&keys).args(["--renew", "--step", step]).status().unwrap().success()
@@ -259,6 +285,7 @@ fn an_archiver_goes_on_through_a_renewal_of_the_certificates() {
     nodes.iter().for_each(|node| cluster.end(*node, Signal::TERM));
     cluster.restart_all(&nodes);
     pay(&cluster, 1);
+    sell(&cluster, "2");
     wait_for("the row", || (payments_in(&dir, &[]).0 == [1]).then_some(()));
 }
 
@@ -370,4 +397,23 @@ fn a_backup_that_ends_in_zeros_is_called_damaged() {
     let mut export = Command::new("sh");
     export.args(["-c", r#"ulimit -c 0; ulimit -d 2000000 && exec "$0" "$@""#]).arg(lanternfall().get_program());
     assert!(refusal(export.arg("export").arg(&file)).contains("the backup is damaged"));
+}
+
+#[test]
+fn an_archive_can_be_on_a_share_without_modes_if_that_is_private() {
+    const SHARE: &str = "#include <errno.h>\nint fchmod(int file, unsigned mode) { errno = EPERM; return -1; }";
+    let (cluster, dir) = start();
+    let library = dir.with_extension("so");
+    build_library(SHARE, &library);
+    let on_share = || {
+        let mut archive = Command::new("sh");
+        let plain = once(&cluster, &dir, &[]);
+        archive.args(["-c", r#"umask 022 && exec "$0" "$@""#]).arg(plain.get_program()).args(plain.get_args());
+        archive.env("LD_PRELOAD", &library).output().unwrap()
+    };
+    assert!(on_share().status.success() && coins_in(&dir, &[]) == Ok(0));
+    fs::set_permissions(dir.join("cursors"), fs::Permissions::from_mode(0o755)).unwrap();
+    // Some file systems make every temporary file private by themselves.
+    let output = on_share();
+    assert!(output.status.success() || messages(&output).contains("private"), "{output:?}");
 }

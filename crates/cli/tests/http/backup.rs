@@ -244,3 +244,24 @@ fn a_backup_that_begins_while_every_node_is_down_waits_for_them() {
     cluster.restart_all(&ids);
     assert!(backup.join().unwrap()["objects"].as_u64() > Some(0));
 }
+
+#[test]
+fn a_backup_destroys_no_other_worlds_file() {
+    let (old, mut new, dir) = (Cluster::start(4), Cluster::start(4), tempfile::tempdir().unwrap());
+    let file = dir.path().join("world.jsonl");
+    let files = || Vec::from_iter(dir.path().read_dir().unwrap().map(|it| fs::read(it.unwrap().path()).unwrap()));
+    old.ok(1, "PUT", "/v1/objects/ada", "{}");
+    (0..2).for_each(|_| _ = succeed(command("backup", &old, &file)));
+    let lost_world = files();
+    assert!(refusal(&mut command("backup", &new, &file)).contains("another world"));
+    assert!(lost_world.len() == 1 && files() == lost_world);
+
+    let unnamed = new.dir().join("of-0.1.0.jsonl");
+    fs::write(&unnamed, include_str!("backup-0.1.0.jsonl")).unwrap();
+    assert!(refusal(&mut command("backup", &new, &unnamed)).contains("this world is empty"));
+
+    succeed(command("restore", &new, &file));
+    new.wait_until_up();
+    (0..2).for_each(|_| _ = succeed(command("backup", &new, &file)));
+    assert!(files().len() == 2 && files().contains(&lost_world[0]) && fs::read(&file).unwrap() != lost_world[0]);
+}

@@ -4,7 +4,7 @@ use crate::cluster::Cluster;
 use lanternfall_model::NodeId;
 use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::Command;
 
 pub const HOUR_S: i64 = 3_600;
@@ -30,17 +30,21 @@ int clock_gettime(clockid_t clock, struct timespec *time) {
 }
 "#;
 
+/// For `LD_PRELOAD`.
+pub fn build_library(source: &str, path: &Path) {
+    let source_path = path.with_extension("c");
+    fs::write(&source_path, source).unwrap();
+    assert!(Command::new("cc").args(["-shared", "-fPIC", "-o"]).args([path, &source_path]).status().unwrap().success());
+}
+
 pub struct Clock(tempfile::TempDir);
 
 impl Clock {
     /// It is ahead of this machine's clock by so much.
     pub fn new(shift_s: i64) -> Clock {
         let clock = Clock(tempfile::tempdir().unwrap());
-        let ([(_, library), (_, shift)], source) = (clock.variables(), clock.0.path().join("clock.c"));
-        fs::write(&source, LIBRARY).unwrap();
-        assert!(
-            Command::new("cc").args(["-shared", "-fPIC", "-o"]).args([library, source]).status().unwrap().success()
-        );
+        let [(_, library), (_, shift)] = clock.variables();
+        build_library(LIBRARY, &library);
         fs::write(shift, shift_s.to_ne_bytes()).unwrap();
         clock
     }

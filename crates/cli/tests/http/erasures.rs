@@ -123,3 +123,45 @@ fn a_name_that_is_only_mentioned_is_not_erased() {
     assert!(refusal(&mut erase(&cluster, "Ada", &dir)).contains("These objects mention the name: ada"));
     assert_eq!(cluster.request(1, "GET", "/v1/objects/Ada", &[], "").0, 404);
 }
+
+#[test]
+fn an_erasure_ends_a_handler_that_sleeps() {
+    let (cluster, dir) = start();
+    Visitor::operator(&cluster, 1).send("POST /v1/objects/ada/events/nap?timeout_ms=300", json!({ "args": 600_000 }));
+    wait_for("the nap", || ada(&cluster)[0].get("naps").cloned());
+    archive_once(&cluster, &dir, &[]);
+    succeed(erase(&cluster, "ada", &dir));
+    let handlers = || succeed(command("backup", &cluster, &dir.with_extension("jsonl")))["suspended_handlers"].clone();
+    wait_for("the handler to end", || (handlers() == 0).then_some(()));
+    assert_eq!((ada(&cluster), failures(&cluster)), (empty(), [0, 0]));
+    assert_eq!(ada(&restored(&dir, &[])), empty());
+}
+
+#[test]
+fn an_erasure_spares_an_earlier_player_of_the_same_name() {
+    let (old, dir) = start();
+    old.ok(1, "PATCH", "/v1/objects/ada", json!({ "burn": { "coins": 5 } }));
+    let (first_player, first_backup) = (ada(&old), archive_once(&old, &dir, &[]));
+    old.ok(1, "DELETE", "/v1/objects/ada", "");
+    old.ok(1, "PUT", "/v1/objects/ada", json!({ "state": { "name": "Adah" } }));
+    (0..2).for_each(|_| _ = succeed(erase(&old, "ada", &dir)));
+    archive_once(&old, &dir, &[]);
+    assert_eq!(ada(&restored(&dir, &[])), empty());
+    assert_eq!(ada(&restored(&dir, &["--at", first_backup["time"].as_str().unwrap()])), first_player);
+}
+
+#[test]
+fn revert_sets_a_returned_player_back_only_to_a_backup_from_after_her_erasure() {
+    let (cluster, dir) = start();
+    let before = archive_once(&cluster, &dir, &[]);
+    succeed(erase(&cluster, "ada", &dir));
+    let set_level = |level: u64| cluster.ok(1, "PATCH", "/v1/objects/ada", json!({ "set": { "level": level } }));
+    set_level(3);
+    let after = archive_once(&cluster, &dir, &[]);
+    set_level(0);
+    for (backup, status, level) in [(before, "erased", 0), (after, "reverted", 3)] {
+        let options = ["ada", "--apply", "--at", backup["time"].as_str().unwrap()];
+        assert_eq!(succeed(with(command("revert", &cluster, &dir), &options))["status"], status);
+        assert_eq!(ada(&cluster)[0], json!({ "erased": true, "level": level }));
+    }
+}

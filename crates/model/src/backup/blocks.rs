@@ -146,6 +146,13 @@ impl<R: Read> Iterator for Scanner<R> {
     }
 }
 
+/// Reads only the start of a backup's file.
+pub fn header_in_file(input: impl Read) -> Option<Header> {
+    let mut scanner = Scanner::new(input);
+    _ = scanner.next_block();
+    scanner.header
+}
+
 fn header_in(text: &str) -> Result<Header, String> {
     match parse(text, FORMAT) {
         Ok(Line::LanternfallBackup(header @ Header { format: OLDEST_FORMAT..=FORMAT, .. })) => Ok(header),

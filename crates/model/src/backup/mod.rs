@@ -29,6 +29,7 @@ mod plan;
 pub mod records;
 mod restoring;
 
+pub use blocks::header_in_file;
 pub use checks::{NUMBER_END, require};
 pub use cutter::{Cut, Cutter, Round, may_pass};
 pub use plan::{Request, Restore, Stage, can_go_on_after, is_done, requests_in};

@@ -148,6 +148,7 @@ impl Chain {
         };
         let erased =
             pieces.par_iter().map(assemble_shard).try_reduce(Erased::default, |one, other| Ok(one.and(other)))?;
+        let erased = Erased { avatars: erasures.in_order(&erased.avatars), ..erased };
         progress.finish_and_clear();
         let (output, _) = writer.into_inner().expect("no thread has panicked").finish().context(NoRoom)?;
         let file = output.into_inner().map_err(io::Error::from).context(NoRoom)?;

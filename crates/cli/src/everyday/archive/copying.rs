@@ -3,8 +3,8 @@
 use super::ask_as;
 use super::folder::Folder;
 use super::history::{Appender, Gap, Record};
-use super::uplink::Uplink;
 use crate::everyday::backup::{PATIENCE, call, on_a_thread, unexpected};
+use crate::everyday::uplink::Uplink;
 use crate::terminal::warn;
 use anyhow::{Context, Result};
 use futures_util::future::LocalBoxFuture;

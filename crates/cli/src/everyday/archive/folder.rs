@@ -246,7 +246,10 @@ impl Folder {
                 Err(TryLockError::WouldBlock) if began.elapsed() < LOCK_PATIENCE => {
                     std::thread::sleep(LOCK_PATIENCE / 20)
                 }
-                Err(TryLockError::WouldBlock) => bail!("another archiver is using {}", self.root.display()),
+                Err(TryLockError::WouldBlock) => bail!(
+                    "another archiver is using {}; wait for its next backup, or take one with `lanternfall backup`",
+                    self.root.display()
+                ),
                 Err(TryLockError::Error(cause)) => return Err(cause).with_context(unlockable),
             }
         }

@@ -1,6 +1,7 @@
 //! Keeps one part of a restore in step with the others, through the cluster that they fill.
 
-use crate::everyday::backup::{PATIENCE, call, unexpected};
+use crate::everyday::backup::{PATIENCE, call, on_a_thread, unexpected};
+use crate::everyday::http::Http;
 use crate::terminal::warn;
 use anyhow::{Result, bail, ensure};
 use lanternfall_client::Client;
@@ -20,6 +21,7 @@ type Heard = Result<(Vec<(Attendance, u32)>, bool), Error>;
 
 pub struct Meeting {
     client: Client,
+    http: Http,
     own: watch::Sender<Attendance>,
     heard: watch::Receiver<Heard>,
     /// The run of each part that has read its files. No other can take its place once the restore has begun.
@@ -34,7 +36,7 @@ async fn attend(client: &Client, attendance: Attendance) -> Heard {
 
 impl Meeting {
     /// From now on the others can tell that this part is alive.
-    pub async fn join(client: &Client, take: u64, part: Part) -> Result<Meeting> {
+    pub async fn join(client: &Client, http: Http, take: u64, part: Part) -> Result<Meeting> {
         let attendance = Attendance { take, part, run: getrandom::u64()?, ended: Stage::Nothing };
         let first = crate::everyday::backup::patiently(PATIENCE, async || attend(client, attendance).await).await?;
         let ((own, mut latest), (news, heard)) = (watch::channel(attendance), watch::channel(Ok(first)));
@@ -48,7 +50,7 @@ impl Meeting {
                 }
             }
         });
-        Ok(Meeting { client: client.clone(), own, heard, runs: Map::default() })
+        Ok(Meeting { client: client.clone(), http, own, heard, runs: Map::default() })
     }
 
     /// Waits until every part has ended this stage. After the last, a part other than the first waits for the first to finish.
@@ -59,9 +61,9 @@ impl Meeting {
         let (began, mut is_quiet) = (Instant::now(), true);
         let mut heard_at = vec![began; own.count.into()];
         loop {
-            let (parts, is_restored) = match self.heard.borrow_and_update().clone() {
-                // The first part ends the old tokens last, once every other has done all.
-                Err(error) if awaits_finish && error.code == Code::Denied => return Ok(()),
+            let heard = self.heard.borrow_and_update().clone();
+            let (parts, is_restored) = match heard {
+                Err(error) if awaits_finish && error.code == Code::Denied => return self.await_opening().await,
                 heard => heard?,
             };
             if awaits_finish && is_restored {
@@ -91,6 +93,19 @@ impl Meeting {
                 "the cluster has not answered for a minute"
             );
         }
+    }
+
+    /// The first part ends the old tokens just before it opens the world, so only a route that needs none can tell.
+    async fn await_opening(&self) -> Result<()> {
+        let (began, http) = (Instant::now(), self.http.clone());
+        on_a_thread(move || {
+            while !http.is_world_open() {
+                ensure!(began.elapsed() < PATIENCE, "part 1 has ended the old tokens, and has not opened the world");
+                std::thread::sleep(INTERVAL);
+            }
+            Ok(())
+        })
+        .await
     }
 
     /// Spares the others their wait.

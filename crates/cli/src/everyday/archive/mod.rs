@@ -16,9 +16,9 @@ pub mod meeting;
 mod pruning;
 mod sorting;
 mod taking;
-mod uplink;
 
 use super::Common;
+use super::uplink::Uplink;
 use crate::terminal::warn;
 use anyhow::Context;
 use folder::Folder;
@@ -29,7 +29,6 @@ use std::path::PathBuf;
 use std::time::Duration;
 use taking::Taker;
 use tokio::signal::unix::{SignalKind, signal};
-use uplink::Uplink;
 
 /// The pause after a failure doubles from the first of these to the second, since each try at a backup freezes the world.
 const PAUSES: (Duration, Duration) = (Duration::from_millis(500), Duration::from_secs(16));
@@ -102,7 +101,7 @@ pub fn check_operator(client: &Client, command: &str) -> Result<(), Error> {
 
 pub async fn run(Args { dir, plan, once }: Args, common: &Common) -> anyhow::Result<()> {
     let (mut interrupt, mut terminate) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
-    let uplink = Uplink::open(common).await?;
+    let uplink = Uplink::open(common, common.timeout()).await?;
     check_operator(&uplink.client(), "archive")?;
     let folder = Folder::create(&dir, uplink.world)?;
     let _locks = folder.lock(plan.part)?;

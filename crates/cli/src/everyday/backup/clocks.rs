@@ -4,7 +4,7 @@ use super::{PATIENCE, call, patiently, unexpected};
 use crate::terminal::{time, warn};
 use futures_util::future::join_all;
 use lanternfall_client::Client;
-use lanternfall_model::archive::{Answer, Ask, NO_SLOTS};
+use lanternfall_model::archive::{Answer, Ask, Mark, NO_SLOTS};
 use lanternfall_model::backup::{Backup, FREEZE_MS};
 use lanternfall_model::{Error, Name};
 
@@ -26,6 +26,15 @@ pub fn own_ms() -> u64 {
     jiff::Timestamp::now().as_millisecond().try_into().unwrap_or(0)
 }
 
+/// The revision and the time of a shard's latest entry. Asking for a page of no rows changes nothing.
+pub async fn last_entry(client: &Client, shard: &Name) -> Result<Mark, Error> {
+    let request = Backup::Archive(Ask::Rows { slots: NO_SLOTS, after: 0 });
+    match Answer::of(client.request(call(shard, request, 5 * FREEZE_MS)).await?) {
+        Some(Answer::Rows(page)) => Ok(page.through),
+        _ => Err(unexpected()),
+    }
+}
+
 impl Clocks {
     fn of(mut times: Vec<u64>) -> Clocks {
         times.sort_unstable();
@@ -34,15 +43,9 @@ impl Clocks {
         Clocks { usual_ms, stamp_ms: times[near - 1], latest_ms: times[times.len() - 1] }
     }
 
-    /// For shards that have just logged a cut. A page of no rows changes nothing, and has a time that is no earlier than that.
+    /// For shards that have just logged a cut.
     pub async fn after_cut(client: &Client, shards: &[Name]) -> Result<Clocks, Error> {
-        let ask = async |shard| {
-            let request = Backup::Archive(Ask::Rows { slots: NO_SLOTS, after: 0 });
-            match Answer::of(client.request(call(shard, request, 5 * FREEZE_MS)).await?) {
-                Some(Answer::Rows(page)) => Ok(page.through.unix_ms),
-                _ => Err(unexpected()),
-            }
-        };
+        let ask = async |shard| last_entry(client, shard).await.map(|mark| mark.unix_ms);
         let ask_most = async || {
             let answers = join_all(shards.iter().map(ask)).await;
             let times = Vec::from_iter(answers.iter().flatten().copied());

@@ -2,6 +2,7 @@
 
 pub mod aside;
 pub mod clocks;
+mod earlier;
 mod partial;
 pub mod reading;
 mod register;

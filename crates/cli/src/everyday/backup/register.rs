@@ -4,9 +4,10 @@ use super::unexpected;
 use lanternfall_client::{Call, Client};
 use lanternfall_model::backup::file::Header;
 use lanternfall_model::backup::{Backup, Lists, PAGE_BYTES};
+use lanternfall_model::creators::BanMarks;
 use lanternfall_model::protocol::{Admin, Op, Reply};
 use lanternfall_model::tokens::{TokenId, TokenRecord, TokenRequest};
-use lanternfall_model::{Error, MAP_OBJECT, Name, Value, limits, wire};
+use lanternfall_model::{Error, MAP_OBJECT, Name, Set, Value, limits, wire};
 use serde::Serialize;
 
 fn call(admin: Admin) -> Call {
@@ -45,6 +46,13 @@ pub fn revoke(number: u64) -> Call {
 
 pub fn ban(creator: Name) -> Call {
     call(Admin::Ban { creator, is_banned: true })
+}
+
+/// The marks of the bans that the backup's world had lifted. Once they are there, no other mark of the backup can lift a ban.
+pub fn lifted_bans(header: &Header) -> Vec<Call> {
+    let revoked = Set::from_iter(header.revoked_tokens.iter().copied());
+    let is_lifted = |number: &u64| BanMarks::is_of_lifted_ban(*number, |other| revoked.contains(other));
+    header.revoked_tokens.iter().copied().filter(is_lifted).map(revoke).collect()
 }
 
 /// Each fits in a request, however large its rows are.

@@ -7,6 +7,7 @@ use crate::everyday::archive::meeting::Meeting;
 use crate::everyday::http::Http;
 use crate::everyday::mending::erase::erase_again;
 use crate::everyday::mending::erased::{Erased, Erasures};
+use crate::everyday::mending::live::World;
 use crate::everyday::{Common, archive, load};
 use crate::terminal::{time, warn};
 use anyhow::{Context, ensure};
@@ -69,7 +70,8 @@ pub async fn run(args: Args, common: &Common) -> anyhow::Result<()> {
     let (moment, part, erasures) = (Moment::choose(&args.file, args.at)?, args.part, Erasures::read(&args.file)?);
     let client = common.client().await?;
     archive::check_operator(&client, "restore")?;
-    let mut meeting = if part.count > 1 { Some(Meeting::join(&client, moment.take(), part).await?) } else { None };
+    let mut meeting =
+        if part.count > 1 { Some(Meeting::join(&client, common.http()?, moment.take(), part).await?) } else { None };
     let read = move || {
         let Assembled { file, slots, erased } = moment.assemble(part, &erasures)?;
         let (file_bytes, mut restore) = (file.metadata()?.len(), Restore::read(file)?);
@@ -159,6 +161,9 @@ async fn fill(
 ) -> anyhow::Result<()> {
     let is_first = args.part.is_first();
     check_cluster(&client, &restore.header, common).await?;
+    if !erased.avatars.is_empty() {
+        World { client: &client, timeout_ms: TIMEOUT_MS }.check_guards("restore")?;
+    }
     meet(meeting, Stage::Read).await.context("nothing was restored")?;
     if is_first {
         // The count alone lets two runs begin at once, or one wake in the world that another has restored.
@@ -177,6 +182,8 @@ async fn fill(
             // Other parts need their tokens until they have done all.
             if meeting.is_none() {
                 notice = Some(settle_tokens(&mut client, &restore.header, args, common).await?);
+            } else if args.keep_tokens {
+                send_surely(&client, register::lifted_bans(&restore.header)).await?;
             }
             // The backup's own marks could lift a ban that the operator has just made in the new cluster.
             let banned = [client.suspended().await?, restore.header.suspended_creators.clone()].concat();

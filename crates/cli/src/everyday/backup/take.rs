@@ -3,7 +3,7 @@
 use super::clocks::Clocks;
 use super::partial::{Partial, destination};
 use super::reading::{Form, Reader};
-use super::{PATIENCE, ask_all, call, lower_priority, on_a_thread, patiently, register};
+use super::{PATIENCE, ask_all, call, earlier, lower_priority, on_a_thread, patiently, register};
 use crate::everyday::Common;
 use anyhow::Context;
 use futures_util::future::join_all;
@@ -27,7 +27,7 @@ use tokio::sync::mpsc;
 are on their way, transfer history, idempotency keys, the list of tokens and revocations."
 )]
 pub struct Args {
-    /// Where to write it. An earlier backup is replaced only by a complete one, and no other file is
+    /// Where to write it. An earlier backup of this world is replaced only by a complete one, and no other file is
     file: PathBuf,
 }
 
@@ -37,6 +37,7 @@ pub async fn run(args: Args, common: &Common) -> anyhow::Result<()> {
     // Most backups begin on a timer, and one that meets a restart of the whole cluster should not be lost.
     let (cluster, timeout_ms) = (common.cluster_file()?, common.timeout_ms as u32);
     let client = patiently(common.timeout(), async || common.connect(&cluster).await).await?;
+    earlier::check(&path, &client, timeout_ms).await?;
     let header = header_of(common)?;
     let (mut interrupt, mut terminate) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
     let (mut cutter, mut shards) = (Cutter::new(getrandom::u64()?), shard_addresses(&client.map()));
@@ -179,5 +180,8 @@ async fn save(
     });
     let ((), (_, summary)) = tokio::try_join!(reading, async { writing.await.with_context(unwritable) })?;
     let (partial, set_aside) = on_a_thread(move || partial.read_back().map(|set_aside| (partial, set_aside))).await?;
+    if set_aside.is_empty() {
+        earlier::keep(path, client)?;
+    }
     partial.replace(path, &set_aside).map(|()| summary)
 }

@@ -10,9 +10,9 @@ use lanternfall_model::backup::file::Line;
 use lanternfall_model::presence::check_bare;
 use lanternfall_model::protocol::ObjectView;
 use lanternfall_model::things::owner_of;
-use lanternfall_model::{Map, Name, OPERATOR, Packed, Slot, is_bare, is_of_avatar, region_of, slot_of};
+use lanternfall_model::{Map, Name, OPERATOR, Packed, Set, Slot, is_bare, is_of_avatar, region_of, slot_of};
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
 use std::io::Write;
 use std::os::unix::fs::OpenOptionsExt;
@@ -41,14 +41,21 @@ pub fn is_marked(avatar: &ObjectView) -> bool {
 pub struct Erasure {
     pub avatar: Name,
     /// The lives of the avatar that were erased. Without any, it applies to every life.
-    pub lives: Vec<u32>,
-    /// The avatar's version once it was empty.
+    pub lives: BTreeSet<u32>,
+    /// The avatar's version once it was empty, or 0 if the run has only begun.
     pub version: u64,
 }
 
-/// An archive's list, in order of slot. Version 0.4.0 listed only names.
+/// An archive's list.
 #[derive(Default)]
-pub struct Erasures(BTreeMap<(Slot, Name), Vec<Erasure>>);
+pub struct Erasures {
+    /// As the file has them.
+    names: Vec<Name>,
+    /// In order of slot. Version 0.4.0 listed names with no terms.
+    terms: BTreeMap<(Slot, Name), Vec<Erasure>>,
+    /// Those of the latest run for each avatar, even if that run changed nothing.
+    last_lives: Map<Name, BTreeSet<u32>>,
+}
 
 /// Whom a restore must erase again.
 #[derive(Default)]
@@ -75,35 +82,65 @@ impl Erasures {
         }
         for name in lines_in(&backup.join(NAMES))? {
             check_bare("avatar", &name).with_context(|| format!("{} is damaged", backup.join(NAMES).display()))?;
-            list.0.insert((slot_of(&name), name.into()), Vec::new());
+            if list.terms.insert(key_of(&name), Vec::new()).is_none() {
+                list.names.push(name.into());
+            }
         }
         // A line that a crash has cut short was never reported as written.
         for erasure in
             lines_in(&backup.join(TERMS))?.iter().filter_map(|line| serde_json::from_str::<Erasure>(line).ok())
         {
-            let key = (slot_of(&erasure.avatar), erasure.avatar.clone());
-            list.0.entry(key).and_modify(|erasures| erasures.push(erasure));
+            list.take(erasure);
         }
         Ok(list)
     }
 
+    fn take(&mut self, erasure: Erasure) {
+        self.last_lives.insert(erasure.avatar.clone(), erasure.lives.clone());
+        if let Some(erasures) = self.terms.get_mut(&key_of(&erasure.avatar)).filter(|_| erasure.version > 0) {
+            erasures.push(erasure);
+        }
+    }
+
     pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
+        self.names.is_empty()
     }
 
     pub fn has(&self, avatar: &str) -> bool {
-        self.0.contains_key(&(slot_of(avatar), avatar.into()))
+        self.terms.contains_key(&key_of(avatar))
+    }
+
+    /// These, in the order of the list.
+    pub fn in_order(&self, avatars: &[Name]) -> Vec<Name> {
+        let avatars = Set::from_iter(avatars);
+        self.names.iter().filter(|name| avatars.contains(name)).cloned().collect()
+    }
+
+    /// The lives that an erasure of this one applies to. An avatar that `erase` has made stands for the player before it.
+    pub fn lives_for(&self, avatar: &Name, life: Option<u32>, was_erased: bool) -> BTreeSet<u32> {
+        let is_unbounded = self.terms.get(&key_of(avatar)).is_some_and(Vec::is_empty);
+        match self.last_lives.get(avatar).filter(|_| was_erased || life.is_none()) {
+            _ if is_unbounded => BTreeSet::new(),
+            Some(last) if last.is_empty() => BTreeSet::new(),
+            last => last.into_iter().flatten().copied().chain(life).collect(),
+        }
     }
 
     /// The name comes last, so that it never lacks its terms.
     pub fn add(&mut self, archive: &Path, erasure: Erasure) -> Result<()> {
         append(&archive.join(TERMS), &serde_json::to_string(&erasure)?)?;
-        if !self.has(&erasure.avatar) {
+        if erasure.version > 0 && !self.has(&erasure.avatar) {
             append(&archive.join(NAMES), &erasure.avatar)?;
+            self.names.push(erasure.avatar.clone());
+            self.terms.insert(key_of(&erasure.avatar), Vec::new());
         }
-        self.0.entry((slot_of(&erasure.avatar), erasure.avatar.clone())).or_default().push(erasure);
+        self.take(erasure);
         Ok(())
     }
+}
+
+fn key_of(avatar: &str) -> (Slot, Name) {
+    (slot_of(avatar), avatar.into())
 }
 
 /// Keeps erased players' data out of one shard's records. Their items and stays remain, for the erasure to burn and end.
@@ -145,7 +182,7 @@ impl<'a> Blanker<'a> {
     /// Returns what is left of the records that have waited.
     pub fn finish(mut self) -> (Vec<Line>, Erased) {
         let (mut rest, (first, last)) = (Vec::new(), self.shard.slots);
-        let own = self.list.0.range((first, Name::default())..).take_while(|((slot, _), _)| *slot <= last);
+        let own = self.list.terms.range((first, Name::default())..).take_while(|((slot, _), _)| *slot <= last);
         for ((_, avatar), erasures) in own {
             let lines = self.held.remove(avatar).unwrap_or_default();
             if applies(erasures, self.shard.revision, &lines) {

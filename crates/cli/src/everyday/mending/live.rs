@@ -163,14 +163,4 @@ impl World<'_> {
             _ => Err(unexpected()),
         }
     }
-
-    /// Makes the writes in order, and each only if nothing else has changed the object since `version`.
-    pub async fn write(self, id: &Name, mut version: u64, writes: Vec<Mend>) -> Result<(), Error> {
-        for mut mend in writes {
-            mend.supply.write.if_version = Some(version);
-            let Reply::Version(next) = self.ask(id, mend.into_op()).await? else { return Err(unexpected()) };
-            version = next;
-        }
-        Ok(())
-    }
 }

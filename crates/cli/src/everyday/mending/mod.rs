@@ -3,10 +3,11 @@
 //!
 //! They put no scan on a node. `saved` reads the backup, and `live` the objects as they are now.
 
+mod emptying;
 pub mod erase;
 pub mod erased;
 pub mod evict;
 pub mod export;
-mod live;
+pub mod live;
 pub mod revert;
 mod saved;

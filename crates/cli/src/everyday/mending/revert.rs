@@ -15,7 +15,7 @@ use anyhow::{Result, ensure};
 use futures_util::{StreamExt, stream};
 use lanternfall_model::backup::{Object, Plans, StorePart};
 use lanternfall_model::mending::{CLOSED_FOR_MENDING, Guard, Guarded, Mend};
-use lanternfall_model::protocol::{Create, Op, Reply, Supply, Write};
+use lanternfall_model::protocol::{Create, ObjectView, Op, Reply, Supply, Write};
 use lanternfall_model::{Code, Error, Items, Name, Packed, Set, check_id, is_of_avatar, region_of};
 use serde::Serialize;
 use std::collections::BTreeMap;
@@ -127,7 +127,9 @@ struct Reverter<'a> {
     world: World<'a>,
     applies: bool,
     overwrites_newer: bool,
-    erased: erased::Erasures,
+    listed: erased::Erasures,
+    /// Those of the listed players who were erased after the backup.
+    erased: Set<Name>,
 }
 
 pub async fn run(args: Args, common: &Common) -> Result<()> {
@@ -136,9 +138,11 @@ pub async fn run(args: Args, common: &Common) -> Result<()> {
     check_operator(&client, "revert")?;
     let world = World { client: &client, timeout_ms: common.timeout_ms as u32 };
     world.check_guards("revert")?;
-    let (erased, mut saved) = (erased::Erasures::read(&args.from)?, Saved::open(&args.from, args.at)?);
+    let listed = erased::Erasures::read(&args.from)?;
+    let (mut saved, erased) = Saved::open_without(&args.from, args.at, &listed)?;
+    let erased = Set::from_iter(erased);
     let objects = read(&mut saved, &args)?;
-    let reverter = Reverter { world, applies: args.apply, overwrites_newer: args.overwrite_newer, erased };
+    let reverter = Reverter { world, applies: args.apply, overwrites_newer: args.overwrite_newer, listed, erased };
 
     let (progress, mut counts) = (progress(objects.len() as u64), BTreeMap::<Status, usize>::new());
     let mut reports = stream::iter(&objects).map(|(id, then)| reverter.report_on(id, then)).buffered(OBJECTS_AT_ONCE);
@@ -213,8 +217,10 @@ impl Reverter<'_> {
 
     async fn is_erased(&self, id: &str) -> Result<bool, Error> {
         let avatar = Name::from(region_of(id));
-        Ok(is_of_avatar(id)
-            && (self.erased.has(&avatar) || self.world.view(&avatar).await?.is_some_and(|it| erased::is_marked(&it))))
+        // Only the list can tell that a player has come back since her erasure.
+        let is_gone =
+            |view: ObjectView| view.state == erased::mark() || (erased::is_marked(&view) && !self.listed.has(&avatar));
+        Ok(is_of_avatar(id) && (self.erased.contains(&avatar) || self.world.view(&avatar).await?.is_some_and(is_gone)))
     }
 
     async fn try_once(&self, then: &Then, report: &mut Report, done: &mut Done) -> Result<(), Error> {

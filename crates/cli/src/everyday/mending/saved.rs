@@ -1,5 +1,6 @@
 //! A backup's objects and stores, from a file or from an archive.
 
+use super::erased::Erasures;
 use crate::everyday::archive::chain::Moment;
 use crate::everyday::backup::restore::check_time;
 use crate::everyday::backup::{aside, progress};
@@ -19,12 +20,19 @@ pub struct Saved(Records<File>);
 impl Saved {
     /// A damaged backup is refused here.
     pub fn open(path: &Path, at_ms: Option<u64>) -> Result<Saved> {
-        let file = match path.is_dir() {
-            true => Moment::choose(path, at_ms)?.assemble(Part::WHOLE, &Default::default())?.file,
-            false => load::open(path).with_context(|| format!("cannot read {}", path.display()))?,
+        Ok(Saved::open_without(path, at_ms, &Erasures::default())?.0)
+    }
+
+    /// Leaves out the data of the players who were erased after the backup, and returns their names.
+    pub fn open_without(path: &Path, at_ms: Option<u64>, erasures: &Erasures) -> Result<(Saved, Vec<Name>)> {
+        let (file, erased) = match path.is_dir() {
+            true => {
+                Moment::choose(path, at_ms)?.assemble(Part::WHOLE, erasures).map(|it| (it.file, it.erased.avatars))?
+            }
+            false => (load::open(path).with_context(|| format!("cannot read {}", path.display()))?, Vec::new()),
         };
         let records = Records::check(file)?;
-        check_time(&records.header, at_ms).map(|()| Saved(records))
+        check_time(&records.header, at_ms).map(|()| (Saved(records), erased))
     }
 
     /// The id of its world, which a file of version 0.4.0 does not have.
