@@ -35,5 +35,4 @@ The last two failures were a `read_all` whose objects fell behind in turns. It n
 **Not built.** A receipt could carry the object's view, which would end every chase. It would add the object's state to each
 remote write and call, for the sake of the few that read the same object at once.
 
-**What remains.** A count of items that its own object keeps trading with the target waits until those trades pause, or
-times out. It must show each finished trade, and the target applies a trade only after the trade has finished.
+A count of items that its own object keeps trading with the target must show each finished trade, so it [takes the gate](bugs/11009-a-count-times-out-beside-own-sales.md).

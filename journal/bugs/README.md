@@ -662,5 +662,6 @@ Up to 94 they are the bugs of 62b93f0, ranked within their kinds. Those from 100
 | [11006](11006-guilds-lose-a-paid-gift.md) | Two guilds that paid each other lost half of their gifts | Fixed |
 | [11007](11007-a-raffle-hangs-the-nodes.md) | A legal handler hung or killed nodes, in the walk of reaches | Fixed |
 | [11008](11008-a-delete-ends-a-bystander.md) | A delete ended other paid handlers than the runaway | Fixed |
+| [11009](11009-a-count-times-out-beside-own-sales.md) | A count timed out beside its own object's sales | Fixed |
 | [10800](10800-a-final-timeout-is-resent-for-ever.md) | The advice for a timeout that its key keeps was to resend it, which looped for ever | Fixed |
 | [10200](10200-a-shift-by-two-to-the-31.md) | A shift by 2^31 bits left its value as it was | Fixed |

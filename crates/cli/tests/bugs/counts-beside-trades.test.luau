@@ -67,3 +67,24 @@ test("a count after an effect ends within its timeout", function()
         .. 'assert(ok or got.code == "timeout"); assert(world.now() - began <= 2050)'
     expect(look_beside_payments(timed), { "counted", true })
 end)
+
+test("a count takes a few round trips, though its own object never stops paying the target", function()
+    sim.deploy("payer", [[return { sell = function() world.trade({ with = "toll:fees", give = { coins = 1 } }) end,
+        fees = function() return (world.count("toll:fees", "coins")) end }]])
+    sim.spawn("mall:payer", { script = "payer", items = { coins = 9999 } })
+    sim.spawn("toll:fees")
+    sim.slow("toll:fees", 80)
+    sim.slow("mall:payer", 80)
+    local counts = {}
+    for at = 1, 600 do
+        sim.start("mall:payer", "sell")
+        sim.advance(8)
+        if at == 50 or at == 200 then
+            counts[at] = sim.start("mall:payer", "fees")
+        end
+    end
+    for at, count in counts do
+        local coins = sim.wait(count)
+        assert(coins > at - 50 and coins < at + 200, `the count after {at} sales found {coins}`)
+    end
+end)

@@ -38,8 +38,17 @@ impl TurnHost<'_> {
         let earlier = self.recall.take(timeout_ms.into(), &mut self.actions.cost, |on| {
             matches!(on, Awaited::Read { query: asked, max_age_ms: bound, .. } if *asked == query && *bound == max_age_ms)
         });
-        let is_anew = matches!(&earlier, Some(Asked { on: Awaited::Read { attempt, .. }, .. })
-            if !self.may_reuse_read(&query, max_age_ms.is_none(), attempt.basis));
+        let basis = match &earlier {
+            Some(Asked { on: Awaited::Read { attempt, .. }, .. }) => Some(attempt.basis),
+            _ => None,
+        };
+        let has_traded = basis.is_some_and(|basis| self.has_traded_since(&query, basis));
+        let is_anew =
+            has_traded || basis.is_some_and(|it| max_age_ms.is_none() && !self.is_still_fresh(query.ids(), it));
+        // A draft that guesses lets go of the gate while its count waits for verdicts, and its rivals would then trade again.
+        if has_traded {
+            self.recall.stop_guessing();
+        }
         let is_under_way = !is_anew && earlier.as_ref().is_some_and(|asked| asked.due_ms.is_some());
         let left_ms = self.time_left(earlier.as_ref(), timeout_ms);
         let mut attempt = match earlier {
@@ -107,14 +116,14 @@ impl TurnHost<'_> {
         basis.learnt == self.recall.learnt && self.actions.inputs_changed_at.max(received_at) <= basis.revision
     }
 
-    fn may_reuse_read(&self, query: &Query, is_fresh: bool, basis: Basis) -> bool {
+    /// Whether the handler's own object has traded what an earlier run has counted.
+    fn has_traded_since(&self, query: &Query, basis: Basis) -> bool {
         let goods = query.counted().map(|(id, item)| match *id == self.start.event.object {
             // A callee may have given it items since, whose verdict has yet to come.
             true => Input::Receipt(None),
             false => Input::Goods(id, item.map(|item| kind_of(item.as_bytes()))),
         });
-        self.owner.running.handlers.scenes.last_change(self.start.life, goods.into_iter()) <= basis.revision
-            && (!is_fresh || self.is_still_fresh(query.ids(), basis))
+        self.owner.running.handlers.scenes.last_change(self.start.life, goods.into_iter()) > basis.revision
     }
 
     /// Pauses a turn that transfers have outdated, so that it runs again.

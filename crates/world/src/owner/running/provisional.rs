@@ -16,7 +16,7 @@ use crate::ledger::{Awaited, Wait};
 use crate::owner::Owner;
 use crate::owner::reading::reads::{ReadAttempt, Reader, part_of};
 use crate::owner::running::handlers::Handler;
-use crate::owner::running::recall::Asked;
+use crate::owner::running::recall::{Asked, Recall};
 use crate::owner::running::turn::{Actions, Turn, TurnHost, Waiting};
 use crate::replica::Need;
 use lanternfall_script::{Answered, Call, Query, Ticket, TurnEnd};
@@ -125,6 +125,12 @@ impl TurnHost<'_> {
     }
 }
 
+impl Recall {
+    pub(super) fn stop_guessing(&mut self) {
+        self.provisional.get_or_insert_default().end = 0;
+    }
+}
+
 impl Turn {
     #[inline]
     pub(super) fn may_guess(&self) -> bool {
@@ -177,15 +183,11 @@ impl Handler {
     }
 
     /// Its turn's later runs wait for every read.
-    pub(super) fn stop_guessing(&mut self) {
-        self.recall.provisional.get_or_insert_default().end = 0;
-    }
-
     /// A run has been outdated, or has had a wrong view. The next may take another path.
     pub(super) fn count_outdating(&mut self) {
         self.draft().outdatings += 1;
         if self.draft().outdatings >= OUTDATINGS_MAX {
-            self.stop_guessing();
+            self.recall.stop_guessing();
         }
     }
 }
@@ -260,7 +262,7 @@ impl Owner {
     /// One of a paused draft's deadlines has passed. It guesses no more, and runs again if it has provisional views.
     pub(super) fn give_up_views(&mut self, handler: &mut Handler) {
         if handler.may_guess() {
-            handler.stop_guessing();
+            handler.recall.stop_guessing();
         }
         if handler.has_provisional_views() {
             self.wake_all(handler);
