@@ -9,6 +9,8 @@
 **Fix.** Only work that a client has begun passes. A write or call whose chain began at a send, timer, watch or start carries one more cause that says so. Version 0.4.0 passes that cause on unread, so it needs no new format.
 Such work still passes once a tracer finds it in a deadlock.
 
+A first form of the fix missed a leaf's send, which could still come before its caller's `+=`. Such work now waits for the counts of the sharers that were there when it came.
+
 **Rejected.** Stopping only sends misses a send's call. Stopping all scripts' letters makes a quick call wait behind any slow holder.
 
 **Tests.** `records-of-uses.test.luau`, and the caused pairs of `two_ways`.

@@ -109,6 +109,32 @@ for _, cause in { 'world.send(self.id, "ready")', 'world.call("fast:kitchen", "a
     end
 end
 
+for _, answer in { 'world.send(event.args, "clear")', 'world.send(self.id, "write_back", event.args)' } do
+    test(`what a leaf causes by {answer} comes after its caller's count`, function()
+        open([[function m.order(self) world.call("slow:kitchen", "answer", self.id); self.state.open += 1 end
+            function m.clear(self) self.state.open = 0 end]], { open = 0 })
+        local write_back = "write_back = function(_, event) world.write(event.args, { set = { open = 0 } }) end"
+        sim.deploy("kitchen", `return \{ answer = function(self, event) {answer}; world.sleep(300) end, {write_back} }`)
+        sim.spawn("slow:kitchen", { script = "kitchen" })
+        for _ = 1, 3 do
+            sim.send("hall:it", "order")
+            sim.advance(300)
+            expect(state().open, 0)
+        end
+    end)
+end
+
+test("a send that looks at a count is not kept out for good by a stream of those who count", function()
+    open([[function m.order(self) pay("slow:books"); self.state.sold += 1 end
+        function m.ask(self) world.send(self.id, "note") end
+        function m.note(self) self.state.noted = self.state.sold end]], { sold = 0 })
+    for at = 1, 60 do
+        sim.start("hall:it", if at == 20 then "ask" else "order")
+        sim.advance(10)
+    end
+    expect(state().noted >= 19, true)
+end)
+
 -- Sends `second` at each of several moments after `first`, and has `check` look at each outcome.
 local function overlap(initial: any, options: any, check: (any, any) -> ())
     for gap_ms = 5, 205, 20 do

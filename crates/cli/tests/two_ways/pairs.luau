@@ -38,6 +38,7 @@ end
 
 local TRADES = `world.all(\{ function() {trade("slow1")} end, function() {trade("fast1")} end })`
 local FIRST_WAITS = {
+    {},
     { write("slow1") },
     { write("slow1"), write("slow1") },
     { write("fast1"), trade("slow1") },
@@ -50,12 +51,14 @@ local SECOND_WAITS = { {}, { write("fast2") }, { write("fast2"), write("slow2") 
 local CAUSES = {
     'world.send(self.id, "second")',
     'world.call("slow:a", "answer")',
+    'world.call("slow:a", "answer_as_leaf", self.id)',
     'world.send("fast:a", "call_back")',
     'world.send("fast:a", "call_later")',
 }
 local FAR = [[return {
     price = function() return 7 end,
     answer = function(_, event) world.send(event.from, "second") end,
+    answer_as_leaf = function(_, event) world.send(event.args, "second"); world.sleep(50) end,
     call_back = function(_, event) world.call(event.from, "second") end,
     call_later = function(_, event) world.after(1, "_call", event.from, { id = event.from }) end,
     _call = function(_, event) world.call(event.args, "second") end,

@@ -19,7 +19,14 @@ impl Ranks {
         self.by.footprints.first_clash(used)
     }
 
-    /// The same for a turn that would go on to keep `all`, unless it may follow.
+    /// The first sharer that will count what a turn has used, and may have caused that turn. Later sharers do not keep it out, or
+    /// a stream of them would do so for good.
+    pub fn first_counting_cause(&self, used: &Footprint, causes_end: u64) -> Option<Rank> {
+        let first = (causes_end > 0).then(|| self.by.counts.first_clash(used))?;
+        first.filter(|rank| self.handler_at(*rank) < causes_end)
+    }
+
+    /// The same as `first_against` for a turn that would go on to keep `all`, unless it may follow.
     pub fn first_against_sharer(&self, used: &Footprint, all: &Footprint, has_looked: bool) -> Option<Rank> {
         self.first_clash(all).filter(|_| !self.may_follow(used, all, has_looked))
     }

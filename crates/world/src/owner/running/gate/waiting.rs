@@ -312,7 +312,9 @@ impl Owner {
         let Waiter { who, need, .. } = gate.line.get(place).expect("it is in the line");
         let (asker, due_ms) = match who {
             Who::Handler(id) => (Asker::of(&self.running.handlers.by_id[id]), None),
-            Who::Write(job) => (Asker::of_write(job), self.due_ms_of_write(gate, job, cx.link.now)),
+            Who::Write(job) => {
+                (Asker { causes_end: place, ..Asker::of_write(job) }, self.due_ms_of_write(gate, job, cx.link.now))
+            }
         };
         let handler = asker.handler;
         let Some(blocker) = self.blocker(gate, place, &asker, need) else {
@@ -450,9 +452,10 @@ impl Owner {
             self.wake(id, RUN_AGAIN);
             return None;
         }
-        let Some(Waiter { who: Who::Write(job), .. }) = self.take_from_line(key, place) else {
+        let Some(Waiter { who: Who::Write(mut job), .. }) = self.take_from_line(key, place) else {
             unreachable!("just seen")
         };
+        job.has_left_line = true;
         Some(job)
     }
 

@@ -27,6 +27,7 @@ impl Asker<'_> {
             client: job.is_ordered.then_some(Client { session: job.origin.session, is_for_avatar: false }),
             passes_start: passes_start(&job.op),
             is_in_circle: job.is_in_circle,
+            causes_end: if job.has_left_line { 0 } else { u64::MAX },
             is_removal: job.op.is_removal(),
             ..Asker::default()
         }
