@@ -14,6 +14,8 @@ So [behind a balancer](bugs/11405-overlapping-calls-change-places.md), a tenth o
 A gateway learns of a start with no new message. An owner starts one session's requests to an object in order, so the answer to a later read proves it. The gateway asks only for calls that are still open after 50 ms, once for each object.
 A lone call keeps its own route, which can say nothing before its answer. If later calls wait for it for 50 ms, they take a copy of it along, under its key.
 
+**That was not enough.** A second tester showed that [an owner kept no order for any gateway's request](bugs/11431-gateways-calls-have-no-order-at-the-owner.md) once it had to wait. So requests now name their client, and owners give that name the lanes of a session.
+
 All attempts now pass one queue, in which a call keeps its place through its resends. That replaced a queue for each node, and three rules about heads and other nodes.
 
 **What is left.** A call that the owner turns away after it has left with later ones is resent behind them. Closing its key, as a frame does, would turn each overload into failures for callers who do not care about order.

@@ -95,7 +95,7 @@ paths:
         Each line is `{method, path, body?, key?, timeout_ms?}`, for a route that asks one object's owner once.
         Each line of the answer is `{line, status, body, key?}`, and is sent as soon as its call ends.
       parameters:
-        - { name: Batch-Starts, in: header, description: "With `true`, a slow call first gets a line `{line, started}`, once its owner has started it.", schema: { type: string } }
+        - { name: Lanternfall-Client, in: header, description: "Any text. A holder's requests with the same text keep one client's order. A slow call then first gets a line `{line, started}`, once its owner has it.", schema: { type: string } }
         - $ref: "#/components/parameters/timeout"
       requestBody: { required: true, content: { application/jsonl: { schema: { type: string } } } }
       responses:
@@ -443,7 +443,7 @@ paths:
         - { name: top, in: query, description: In place of `after` and `limit`., schema: { type: integer, minimum: 1, maximum: 1000 } }
         - { name: skip, in: query, description: How many of the highest numbers `top` leaves out., schema: { type: integer, minimum: 0 } }
         - { name: ahead, in: query, description: "Counts the numbers above this one, in place of a list.", schema: { type: number } }
-        - { name: key, in: query, description: Has `ahead` also count the equal numbers before this key., schema: { type: string } }
+        - { name: key, in: query, description: "Alone, it asks for this key's value. It has `ahead` also count the equal numbers before this key.", schema: { type: string } }
         - $ref: "#/components/parameters/timeout"
       responses:
         "200":
@@ -452,9 +452,10 @@ paths:
             application/json:
               schema:
                 type: object
-                required: [count, version]
-                oneOf: [{ required: [entries, next] }, { required: [ahead] }]
+                required: [version]
+                oneOf: [{ required: [entries, next, count] }, { required: [ahead, count] }, { required: [value] }]
                 properties:
+                  value: {}
                   ahead: { type: integer }
                   entries:
                     type: array

@@ -8,6 +8,6 @@
 
 **Fix.** A call leaves only when each earlier call to its object has ended, has been started by the owner, or is ahead of it in the same batch. See [the design](../client-order.md).
 
-**Test.** `nodes.test.js`, `batches.test.js`, `cases.test.js`, and `a_slow_call_is_said_to_have_started_only_to_a_caller_who_asks`.
+**Test.** `nodes.test.js`, `batches.test.js`, `cases.test.js`, and `a_slow_call_is_said_to_have_started_only_to_a_caller_who_names_itself`.
 
 **Cost.** A call to a busy object waits for the batch before it to be answered. The design's page has the rates.

@@ -19,7 +19,7 @@ from typing import Any, NamedTuple
 from urllib.parse import urlencode
 
 from .connections import NotSentError, Pool, Response
-from .keys import portable
+from .keys import lasting_key, portable
 
 # How much longer than the node's own deadline an attempt waits, so that the node's error arrives.
 GRACE_S = 0.25
@@ -33,7 +33,6 @@ LONE_HOLD_S = 0.05
 # A proxy may refuse batches. Calls then go alone for a while, so many at a time.
 UNBATCHED_S = 30.0
 UNBATCHED_AT_ONCE = 256
-TELL_STARTS = {"Batch-Starts": "true"}
 # What a broken connection or a garbled answer raises.
 BREAKS = (OSError, EOFError, ValueError, LookupError, TypeError, asyncio.LimitOverrunError)
 
@@ -136,6 +135,8 @@ class Link:
         self._unsorted: set[str] = set()
         self._next_flush: asyncio.Handle | None = None
         self._last_left_at = self._unbatched_until = 0.0
+        # Owners keep the order of the calls that bear one name.
+        self._own_name = {"Lanternfall-Client": lasting_key()}
         self._open: set[asyncio.Task[None]] = set()
         self._unbatched_places = asyncio.Semaphore(UNBATCHED_AT_ONCE)
 
@@ -181,6 +182,7 @@ class Link:
     async def _ask_alone(self, url: str, request: Request, timeout_ms: int) -> Answer:
         target = f"{request.path}?{urlencode({**request.query, 'timeout_ms': timeout_ms})}"
         headers = {**request.headers} | ({} if request.key is None else {"Idempotency-Key": portable(request.key)})
+        headers |= {} if request.object is None else self._own_name
         async with asyncio.timeout(timeout_ms / 1000 + GRACE_S):
             with await self._pool_of(url).ask(request.method, target, headers, request.body) as response:
                 return await answer_of(response)
@@ -287,7 +289,7 @@ class Link:
         outcome: Answer | Exception = EOFError("the answer was cut short")
         try:
             async with asyncio.timeout(timeout_ms / 1000 + GRACE_S):
-                with await self._pool_of(exchange.url).ask("POST", target, TELL_STARTS, body) as response:
+                with await self._pool_of(exchange.url).ask("POST", target, self._own_name, body) as response:
                     if 400 <= response.status < 500 and response.status not in (401, 408, 429):
                         return self._send_again_alone(attempts)
                     if response.status != 200:

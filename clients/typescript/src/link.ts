@@ -8,7 +8,7 @@
 
 import { invalid } from "./errors.js";
 import { type Exchange, type Incoming, NotSent } from "./exchange.js";
-import { keyHeader } from "./keys.js";
+import { keyHeader, lastingKey } from "./keys.js";
 
 /** How much longer than the node's own deadline an attempt waits, so that the node's error arrives. */
 const GRACE_MS = 250;
@@ -123,6 +123,8 @@ export class Link {
   private unbatchedUntil = 0;
   private open = 0;
   private numbered = 0;
+  /** Owners keep the order of the calls that bear one name. */
+  private readonly ownName = { "Lanternfall-Client": lastingKey() };
 
   constructor(
     private readonly preferredNode: () => string,
@@ -171,7 +173,7 @@ export class Link {
   /** `read` gets the answer once its head has come, and has the rest of the time. */
   private async ask<T>(request: Sent, timeoutMs: number, read: (answer: Incoming) => Promise<T>): Promise<T> {
     const { node, method, path, query, body, key } = request;
-    const headers = { ...request.headers };
+    const headers: Record<string, string> = { ...request.headers, ...(request.object !== undefined && this.ownName) };
     if (key !== undefined) headers["Idempotency-Key"] = await keyHeader(key);
     const stop = new AbortController();
     const timer = setTimeout(() => stop.abort(), timeoutMs + GRACE_MS);
@@ -285,7 +287,7 @@ export class Link {
   private async askAll({ node, calls }: Carrier): Promise<Attempt | "unbatched"> {
     const now = performance.now();
     const body = calls.map((call) => lineOf(call.request, timeoutOf(call, now))).join("");
-    const batch = { node, method: "POST", path: "/v1/batch", headers: { "Batch-Starts": "true" }, body };
+    const batch = { node, method: "POST", path: "/v1/batch", headers: this.ownName, body };
     return this.ask(batch, Math.max(...calls.map((call) => timeoutOf(call, now))), async (answer) => {
       if (answer.status !== 200) {
         const refusal = await answerOf(answer);

@@ -267,6 +267,21 @@ const CASES = {
     }
   },
 
+  async "a write passes no earlier one that waits for a handler"({ ask, world, language }) {
+    if (language === "Python") return;
+    const hog = `return { hog = function(self) self.state.n = 1; world.sleep(500, { hold = true }) end }`;
+    await world.deploy("hog", hog);
+    await world.create("t:pen", { script: "hog" });
+    const hogged = world.send("t:pen", "hog");
+    while (!(await world.get("t:pen")).state.n);
+    await ask("together", [
+      ["write", ["t:pen"], { set: { n: 0, sign: 1 } }],
+      ["write", ["t:pen"], { set: { sign: 2 } }],
+    ]);
+    await hogged;
+    assert.equal((await world.get("t:pen")).state.sign, 2);
+  },
+
   async "each view of a watch is the object as a read gives it"({ ask, world }) {
     await world.create("vi");
     const { item } = await world.mend("vi", { mint_unique: { name: "sofa", properties: { script: "shop" } } });

@@ -16,6 +16,13 @@ await world.deploy(
   "till",
   `return {
     count = function(self) self.state.n += 1 return self.state.n end,
+    hog = function(self)
+      self.state.hogs = 1
+      world.send("flag" .. self.id, "count")
+      world.sleep(1000, { hold = true })
+    end,
+    paint = function(self, event) self.state.sign = event.args end,
+    wipe = function(self, event) self.state.sign, self.state.hogs = event.args, self.state.hogs - 1 end,
     doze = function(self) while not self.state.woken do world.sleep(20) end return "awake" end,
   }`,
 );
@@ -65,6 +72,28 @@ for (const [name, start] of Object.entries(OVERLAPPING_PERFORMERS)) {
         outcomes.map(({ answer }) => answer.result),
         [2, 3, 4].slice(0, earlier + 1),
       );
+    });
+  }
+
+  for (const [what, first, second] of [
+    ["write", (id) => ["write", [id], { set: { hogs: 0, sign: 1 } }], (id) => ["write", [id], { set: { sign: 2 } }]],
+    [
+      "avatar's event",
+      (id) => ["send", [id, "wipe"], { avatar: "ada", args: 1 }],
+      (id) => ["send", [id, "paint"], { avatar: "ada", args: 2 }],
+    ],
+  ]) {
+    test(`${name} lets no ${what} pass one that waits for another's handler, though each goes by another node`, async (t) => {
+      const id = await newTill();
+      let turn = 0;
+      const balancer = await proxy(t, () => nodes[(turn += 1) % nodes.length]);
+      const ask = await start(t, fileFor(t, token, balancer), token, 60_000);
+      await Promise.all([ask("send", [id, "count"]), world.create(`flag${id}`, { script: "till", state: { n: 0 } })]);
+      const hog = world.send(id, "hog");
+      while ((await world.get(`flag${id}`)).state.n === 0) await sleep(10);
+      await ask("together", [first(id), ...[100, 300].map((ms) => ["after", [ms, ...second(id)]])]);
+      await hog;
+      assert.equal((await world.get(id)).state.sign, 2);
     });
   }
 

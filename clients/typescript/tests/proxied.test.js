@@ -222,3 +222,14 @@ test("a balancer may check a node's health with OPTIONS", async (t) => {
     assert.equal((await fetch(nodes[0].http + path, { method: "OPTIONS" })).status, 200, path);
   }
 });
+
+test("a store's key with a slash is read whole through a proxy that decodes paths", async (t) => {
+  const { token, world, address } = await PROXIES["under a path"](t);
+  const prices = { "wren/sword": 5, "x/../bo": 1, bo: 999 };
+  await world.create("fair:shop");
+  await world.write("fair:shop", { stores: { prices } });
+  for (const [key, value] of Object.entries(prices)) {
+    const url = `http://${address}/copy/v1/objects/fair:shop/stores/prices?${new URLSearchParams({ key, timeout_ms: 30_000 })}`;
+    assert.equal((await (await fetch(url, { headers: { Authorization: `Bearer ${token}` } })).json()).value, value);
+  }
+});

@@ -86,7 +86,7 @@ pub fn list(parts: Parts) -> Parsed {
         (top.is_some() && is_page, "top cannot go with after or limit"),
         (ahead.is_some() && (is_page || top.is_some()), "ahead cannot go with top, after or limit"),
         (skip.is_some() && top.is_none(), "skip needs top"),
-        (key.is_some() && ahead.is_none(), "key needs ahead"),
+        (key.is_some() && (is_page || top.is_some()), "key cannot go with top, after or limit"),
     ] {
         if is_broken {
             return Err(Code::Invalid.because(rule));
@@ -94,6 +94,9 @@ pub fn list(parts: Parts) -> Parsed {
     }
     if let Some(score) = ahead {
         return rank(parts, score, key);
+    }
+    if let Some(key) = key {
+        return value_of(parts, key);
     }
     let limit = page_size(top.or(limit), STORE_PAGE as u32)? as usize;
     let query = top.map_or(StoreQuery::Page { after: after.unwrap_or_default(), limit }, |_| {
@@ -108,7 +111,12 @@ pub fn list(parts: Parts) -> Parsed {
 }
 
 pub fn get(parts: Parts) -> Parsed {
-    let query = (parts.names[1].clone(), StoreQuery::Get(parts.names[2].clone()));
+    value_of(parts, parts.names[2].clone())
+}
+
+/// A proxy may decode a path and fold its `..`, so a key that may have a slash belongs in the query.
+fn value_of(parts: Parts, key: Name) -> Parsed {
+    let query = (parts.names[1].clone(), StoreQuery::Get(key));
     read(parts, Op::Store(Box::new(query)), |found, _, version| {
         let Found::Value(value) = found else { return None };
         Some(Stored { value, version })

@@ -3,10 +3,10 @@
 //! The calls start in the order of their lines, and all have started when the answer's head leaves. Each outcome is
 //! sent as it comes, so a slow handler or a failed shard delays only its own calls.
 //!
-//! That order holds only through this node. So a caller may ask to be told when the owner has started a slow call, after
-//! which a later call may go by any node.
+//! A batch counts as one client, or as part of the client that it names. Such a client is told when the owner has a slow
+//! call, after which a later call may go by any node.
 
-use crate::caller::{Caller, unexpected};
+use crate::caller::{CLIENT_HEADER, Caller, unexpected};
 use crate::failure::{Answer, Refusal};
 use crate::{keys, objects, unread};
 use axum::body::{Body, Bytes};
@@ -18,7 +18,7 @@ use lanternfall_api::objects::Bound;
 use lanternfall_api::{Method, Order, Parts, Repetition, Uri, check_timeout_ms, parse_envelope, routes};
 use lanternfall_api::{status_of, unused, without_bom};
 use lanternfall_client::UnreadShare;
-use lanternfall_model::protocol::{Key, Op};
+use lanternfall_model::protocol::{self, Key, Op};
 use lanternfall_model::{Code, Error, Map, Name, Role};
 use serde::{Deserialize, Serialize};
 use serde_json::value::{RawValue, to_raw_value};
@@ -159,8 +159,8 @@ fn json_of(answer: &impl Serialize) -> Box<RawValue> {
     to_raw_value(answer).expect("an answer has a JSON form")
 }
 
-/// An avatar's events at one object keep their order as in a frame, so that each sees the one before. An event that is
-/// alone in its batch gets no mark, since it would then wait for its avatar's calls in other requests too.
+/// For a world in version 0.4.0's format, which can order only an avatar's events at one object, as in a frame. An event
+/// that is alone in its batch gets no mark, since it would then wait for its avatar's calls in other requests too.
 fn keep_places(calls: &mut [Result<Call, Error>]) {
     let (mut last_at, mut followed) = (Map::default(), Vec::new());
     for (at, call) in calls.iter().enumerate() {
@@ -169,7 +169,7 @@ fn keep_places(calls: &mut [Result<Call, Error>]) {
         }
     }
     for at in followed {
-        calls[at].iter_mut().for_each(|call| call.caller.keeps_place = true);
+        calls[at].iter_mut().for_each(|call| call.caller.order = protocol::Order::OfFrame);
     }
 }
 
@@ -257,18 +257,22 @@ pub async fn take(caller: Caller, headers: HeaderMap, body: Body) -> Answer {
     let place =
         (caller.holder.role == Role::Creator).then(|| caller.gateway.batches.enter(&caller.holder, lines.len()));
     let place = place.transpose().map_err(|full| full.reworded("too many calls are open on this node"))?;
+    let tells_starts = headers.contains_key(CLIENT_HEADER);
+    let caller =
+        if tells_starts { caller } else { caller.as_client(getrandom::u64().expect("the system has randomness")) };
     let caller = Arc::new(caller.without_body());
     let read = |&(number, text): &(usize, &[u8])| match parse_envelope(text) {
         Ok(line) => Ok(Call::of(&caller, line)),
         Err(cause) => Err(Code::Invalid.because(format!("line {number} is no call, and none was made: {cause}"))),
     };
     let mut calls: Vec<_> = lines.iter().map(read).collect::<Result<_, _>>()?;
-    keep_places(&mut calls);
+    if caller.order == protocol::Order::None {
+        keep_places(&mut calls);
+    }
 
     let is_change = |call: &Call| matches!(call.work, Work::Order(Order { repetition: Repetition::Keyed, .. }));
     let changes = lines.iter().zip(&calls).filter(|(_, call)| call.as_ref().is_ok_and(is_change));
     let changes = Vec::from_iter(changes.map(|((line, _), _)| *line));
-    let tells_starts = headers.get("batch-starts").is_some_and(|value| value == "true");
     let told = lines.iter().zip(&calls).filter(|_| tells_starts);
     let objects = told.filter_map(|(&(line, _), call)| Some((line, call.as_ref().ok()?.object().clone())));
     let unended = Open::new(Mutex::new(objects.collect()));

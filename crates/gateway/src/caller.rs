@@ -12,17 +12,20 @@ use futures_util::future::poll_immediate;
 use lanternfall_api::{DEFAULT_TIMEOUT_MS as TIMEOUT_MS, owners_share_ms, timeout_ms_of};
 pub use lanternfall_api::{parse_object, unexpected, without_bom};
 use lanternfall_client::{Call, Client};
-use lanternfall_model::protocol::{Admin, Extra, Key, Op, Reply};
+use lanternfall_model::protocol::{Admin, Extra, Key, Op, Order, Reply};
 use lanternfall_model::tokens::{Bearer, TokenHolder, TokenId};
 use lanternfall_model::{Code, Error, Name, Principal, Role};
 use serde::de::DeserializeOwned;
 use std::pin::pin;
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
+use xxhash_rust::xxh3::xxh3_64;
 
 /// A node that has been held up needs a moment to learn of revocations. A request waits this long, or half its time.
 const DOUBT_WAIT: Duration = Duration::from_secs(1);
 const DOUBT_POLL: Duration = Duration::from_millis(10);
+/// Any text, which makes a holder's requests one client's, through any connections and nodes.
+pub const CLIENT_HEADER: &str = "lanternfall-client";
 
 /// A request whose token is good.
 pub struct Caller {
@@ -32,8 +35,7 @@ pub struct Caller {
     pub bearer: Option<Bearer>,
     pub asker: Option<TokenId>,
     pub key: Option<Key>,
-    /// Whether its event keeps its place among its avatar's, as in a frame.
-    pub keeps_place: bool,
+    pub order: Order,
     stay: Option<u64>,
     timeout_ms: Option<u32>,
     upload: OnceLock<Box<Upload>>,
@@ -95,18 +97,28 @@ impl Caller {
             |began: Instant| timeout_ms.unwrap_or(TIMEOUT_MS).saturating_sub(began.elapsed().as_millis() as u32).max(1);
         let timeout_ms = began.map(left_after).or(timeout_ms);
         let key = headers.get(keys::HEADER).map(|key| keys::parse(key.as_bytes())).transpose()?;
-        Ok(Caller {
+        let caller = Caller {
             gateway: gateway.clone(),
             bearer: gateway.config.tokens.bearer(grant.id, grant.marks),
             asker: grant.asker(),
             holder: grant.holder,
             token_id: grant.id,
             key,
-            keeps_place: false,
+            order: Order::None,
             stay: None,
             timeout_ms,
             upload: OnceLock::new(),
+        };
+        Ok(match headers.get(CLIENT_HEADER) {
+            Some(name) => caller.as_client(xxh3_64(name.as_bytes())),
+            None => caller,
         })
+    }
+
+    /// Gives its requests a client's order among all with this number, once the world's format has that.
+    pub fn as_client(self, number: u64) -> Caller {
+        let is_spoken = self.client().map().format.orders_gateways_clients();
+        Caller { order: if is_spoken { Order::OfClient(number) } else { Order::None }, ..self }
     }
 
     pub fn timeout_ms(&self) -> u32 {
@@ -176,14 +188,7 @@ impl Caller {
         let is_checked = matches!(&op, Op::Admin(admin) if matches!(&**admin, Admin::Tokens(it) if it.has_asker()));
         let bearer = self.bearer.filter(|_| !is_checked);
         let acting_for = Some(self.holder.clone());
-        let extra = Extra {
-            acting_for,
-            bearer,
-            timeout_ms,
-            stay: self.stay,
-            keeps_place: self.keeps_place,
-            ..Extra::default()
-        };
+        let extra = Extra { acting_for, bearer, timeout_ms, stay: self.stay, order: self.order, ..Extra::default() };
         Call { object: object.into(), op, extra: Some(Box::new(extra)), timeout_ms: self.timeout_ms() }
     }
 

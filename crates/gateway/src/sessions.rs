@@ -24,6 +24,8 @@ pub struct Sessions {
     main: Client,
     creators: Client,
     slow: Client,
+    /// Creators choose how long their handlers take, so their slow requests must not fill the others' session.
+    creators_slow: Client,
     /// The number of the next request's copies.
     relay: AtomicU32,
 }
@@ -49,7 +51,8 @@ impl Sessions {
     pub async fn open(cluster: &ClusterFile, options: &Options) -> Result<Sessions, Error> {
         let main = connect(cluster, options).await?;
         let relay = getrandom::u32().expect("the system has randomness").into();
-        Ok(Sessions { main, creators: connect(cluster, options).await?, slow: connect(cluster, options).await?, relay })
+        let (creators, slow) = (connect(cluster, options).await?, connect(cluster, options).await?);
+        Ok(Sessions { main, creators, slow, creators_slow: connect(cluster, options).await?, relay })
     }
 
     pub fn shared(&self, role: Role) -> &Client {
@@ -58,13 +61,13 @@ impl Sessions {
 
     /// With `needs_key`, a key is made for the call, and returned if the call was sent. Any other must be safe to repeat.
     pub async fn ask(&self, role: Role, call: Call, needs_key: bool) -> (Outcome, Option<Key>) {
-        self.finish(self.begin(role, call, needs_key).await).await
+        self.finish(role, self.begin(role, call, needs_key).await).await
     }
 
     /// Like `ask`, for calls with one timeout that must start in this order. So their second tries leave together too.
     pub async fn ask_in_order(&self, role: Role, calls: Vec<(Call, bool)>) -> Vec<(Outcome, Option<Key>)> {
         let begun = Vec::from_iter(calls.into_iter().map(|(call, needs_key)| self.begin(role, call, needs_key)));
-        join_all(Vec::from_iter(join_all(begun).await.into_iter().map(|first| self.finish(first)))).await
+        join_all(Vec::from_iter(join_all(begun).await.into_iter().map(|first| self.finish(role, first)))).await
     }
 
     /// Sends the first try at once, and not when the future is polled.
@@ -80,7 +83,7 @@ impl Sessions {
     }
 
     /// Likewise sends the second try, if there is to be one.
-    fn finish(&self, first: FirstTry) -> impl Future<Output = (Outcome, Option<Key>)> + use<> {
+    fn finish(&self, role: Role, first: FirstTry) -> impl Future<Output = (Outcome, Option<Key>)> + use<> {
         let FirstTry { call, number, needs_key, made_key, outcome, given_up: first } = first;
         let Some(first) = first else { return ready((outcome, made_key)).left_future() };
         let mut call = made_key.iter().cloned().fold(call, Call::key);
@@ -88,7 +91,8 @@ impl Sessions {
         (extra.is_first_try, extra.relay) =
             (false, if first == Code::Timeout { Relay::Second(number) } else { Relay::None });
         let (sent, rest_ms) = (Instant::now(), call.timeout_ms - SHARED_MS);
-        let second = send(&self.slow, call.timeout_ms(rest_ms), needs_key).map(move |(outcome, later_key)| {
+        let slow = if role == Role::Creator { &self.creators_slow } else { &self.slow };
+        let second = send(slow, call.timeout_ms(rest_ms), needs_key).map(move |(outcome, later_key)| {
             (of_both_tries(first, given_up(&outcome, sent, rest_ms), outcome), made_key.or(later_key))
         });
         // Boxed, so that the common case moves a small future about.

@@ -137,9 +137,11 @@ impl Uploads {
         })
     }
 
-    /// The reservation for a body that has arrived, unless it is small.
+    /// The reservation for the body of a batch's call. A creator's small ones count too, since one connection can bring thousands.
     pub fn keep(&self, holder: &Principal, bytes: usize) -> Result<Option<Box<Upload>>, Error> {
-        (bytes > SMALL_BYTES).then(|| Ok(Box::new(self.reserve(holder, bytes)?.finish()))).transpose()
+        (bytes > SMALL_BYTES || (bytes > 0 && holder.role == Role::Creator))
+            .then(|| Ok(Box::new(self.reserve(holder, bytes)?.finish())))
+            .transpose()
     }
 
     /// Reads a whole body. The reservation is for as long as the request is under way.

@@ -22,6 +22,11 @@ impl Format {
     pub fn takes_keys_of_two_spellings(self) -> bool {
         self >= Format(10)
     }
+
+    /// Whether every owner can decode `Order::OfClient`.
+    pub fn orders_gateways_clients(self) -> bool {
+        self >= Format(10)
+    }
 }
 
 /// The formats that a build can speak and write.

@@ -161,14 +161,66 @@ fn a_number_that_is_too_large_refuses_only_its_own_call() {
 
 /// Bug 11405.
 #[test]
-fn a_slow_call_is_said_to_have_started_only_to_a_caller_who_asks() {
+fn a_slow_call_is_said_to_have_started_only_to_a_caller_who_names_itself() {
     let cluster = world::start();
     cluster.ok(1, "PUT", "/v1/scripts/cat", "return { nap = function() world.sleep(1500) end }");
     cluster.ok(1, "PUT", "/v1/objects/town:cat", json!({ "script": "cat" }));
     let (operator, nap) = (Visitor::operator(&cluster, 1), [event("town:cat", "nap", json!({}))]);
     assert_eq!(statuses(&batch(&operator, &nap)), [200]);
     // A busy machine may be too late to tell.
-    let asker = operator.with("batch-starts", "true");
+    let asker = operator.with("lanternfall-client", "me");
     let told = crate::cluster::wait_for("word of a start", || Some(batch(&asker, &nap)).filter(|it| it.len() == 2));
     assert_eq!((&told[0], &told[1]["status"]), (&json!({ "line": 1, "started": true }), &json!(200)));
+}
+
+/// Bug 11431.
+#[test]
+fn an_event_runs_the_script_that_the_line_before_it_has_set() {
+    let cluster = world::start();
+    let operator = Visitor::operator(&cluster, 1);
+    for name in ["old", "new"] {
+        cluster.ok(
+            1,
+            "PUT",
+            &format!("/v1/scripts/{name}"),
+            format!("return {{ name = function() return '{name}' end }}"),
+        );
+    }
+    for id in (0..10).map(|number| format!("fair:stall{number}")) {
+        cluster.ok(1, "PUT", &format!("/v1/objects/{id}"), json!({ "script": "old", "state": { "price": 1 } }));
+        let set = json!({ "method": "PUT", "path": format!("/v1/objects/{id}/script"), "body": { "script": "new" } });
+        assert_eq!(in_order(&operator, &[set, event(&id, "name", json!({}))])[1]["body"]["result"], "new");
+    }
+}
+
+/// Bug 11432.
+#[test]
+fn a_creators_small_calls_count_towards_its_room_for_bodies() {
+    let cluster = world::start();
+    let wren = Visitor::holding(&cluster, 1, &token(&cluster, "creator", "wren"));
+    wren.send(
+        "PUT /v1/scripts/cat",
+        "return { nap = function(self) while not self.state.up do world.sleep(500) end end }",
+    )
+    .ok();
+    wren.send("PUT /v1/objects/town:cat", json!({ "script": "cat" })).ok();
+    let naps = vec![event("town:cat", "nap", json!({ "args": "z".repeat(7_900) })); 120];
+    let told = std::thread::scope(|scope| {
+        let batches = Vec::from_iter((0..12).map(|_| scope.spawn(|| batch(&wren, &naps))));
+        let has_filled = || {
+            cluster
+                .ok(1, "GET", "/metrics", "")
+                .as_str()?
+                .lines()
+                .any(|line| {
+                    line.starts_with("lanternfall_http_body_bytes")
+                        && line.rsplit(' ').next().and_then(|it| it.parse::<f64>().ok()) > Some(7e6)
+                })
+                .then_some(())
+        };
+        crate::cluster::wait_for("the bodies to be counted", has_filled);
+        cluster.ok(1, "PATCH", "/v1/objects/town:cat", json!({ "set": { "up": true } }));
+        Vec::from_iter(batches.into_iter().flat_map(|it| it.join().unwrap()))
+    });
+    assert!(statuses(&told).iter().all(|status| [200, 429].contains(status)));
 }

@@ -37,7 +37,7 @@ fn a_leaderboard_is_read_over_http_after_a_crash_and_after_a_restore() {
         for (query, ahead) in [("999", 9_000), ("999&key=p0999", 9_000), ("999&key=q", 9_001), ("-0.5", 10_000)] {
             assert_eq!(read(&format!("?ahead={query}")).ok()["ahead"], ahead, "{query}");
         }
-        for query in "skip=1 top=1&skip=-1 key=a ahead=x ahead=NaN ahead= ahead=1&top=1 ahead=1&key=".split(' ') {
+        for query in "skip=1 top=1&skip=-1 key=a&top=1 ahead=x ahead=NaN ahead= ahead=1&top=1 ahead=1&key=".split(' ') {
             assert_eq!(read(&format!("?{query}")).failure(), (400, "invalid"), "{query}");
         }
         assert_eq!(read("?prefix=p").failure(), (400, "invalid"));

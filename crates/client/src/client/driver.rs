@@ -10,7 +10,7 @@ use crate::session::Event;
 use crate::{Call, Endpoint, Peek};
 use lanternfall_grid::{LinkId, StationId};
 use lanternfall_model::protocol::{Key, Op, Outcome};
-use lanternfall_model::{Code, Error, MS, Map, Micros, Name, NodeId, Principal, ShardMap};
+use lanternfall_model::{Code, Error, Format, MS, Map, Micros, Name, NodeId, Principal, ShardMap};
 use slab::Slab;
 use std::{pin::pin, sync::Arc, time::Duration};
 use tokio::sync::{oneshot, watch};
@@ -88,7 +88,7 @@ pub struct Driver {
     mailbox: Arc<Mailbox<Command>>,
     map: watch::Sender<Arc<ShardMap>>,
     /// Of the map that callers have.
-    map_version: u64,
+    map_version: (u64, Format),
     started: Instant,
     /// By the tag that the session knows them by.
     waiters: Slab<Waiter>,
@@ -109,7 +109,7 @@ impl Driver {
         map: watch::Sender<Arc<ShardMap>>,
     ) -> Driver {
         Driver {
-            map_version: endpoint.session.map().version,
+            map_version: (endpoint.session.map().version, endpoint.session.map().format),
             endpoint,
             links,
             mailbox,
@@ -322,8 +322,9 @@ impl Driver {
                 Event::Interrupted { id } => self.audiences.tell(Update::Missed { id }),
             }
         }
-        if std::mem::replace(&mut self.map_version, self.endpoint.session.map().version) != self.map_version {
-            self.map.send_replace(self.endpoint.session.map().clone());
+        let map = self.endpoint.session.map();
+        if std::mem::replace(&mut self.map_version, (map.version, map.format)) != self.map_version {
+            self.map.send_replace(map.clone());
         }
     }
 

@@ -135,7 +135,7 @@ impl Chaos {
                 let made = Key::Made { born_ms: number(rng, clock_ms), nonce: rng.u128(..4) };
                 let key = rng.choice([None, None, Some(made), Some(Key::Caller("key".into()))]).unwrap();
                 let extra = Extra {
-                    keeps_place: true,
+                    order: Order::OfFrame,
                     key,
                     acting_for: Some(Principal::operator()),
                     bearer: None,

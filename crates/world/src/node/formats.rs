@@ -32,7 +32,9 @@ impl Node {
     /// Begins to use the format that the disk has.
     pub(super) fn follow_saved_format(&mut self) {
         let format = self.world().format;
-        self.cx.link.format = format;
+        if std::mem::replace(&mut self.cx.link.format, format) < format {
+            self.tell_listeners_of_format();
+        }
         if self.map().format < format {
             let map = ShardMap { format, ..ShardMap::clone(self.map()) };
             self.cx.link.routes.set_map(map.into());

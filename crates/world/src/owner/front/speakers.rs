@@ -12,8 +12,8 @@ use crate::request::{Caller, Job};
 fn is_earlier_of_same_client(work: &Work, job: &Job) -> bool {
     let (Work::Request(other), Caller::Client(holder, _)) = (work, &job.caller) else { return false };
     matches!(&other.caller, Caller::Client(its, _) if its == holder)
-        && other.origin.session == job.origin.session
-        && other.origin.seq < job.origin.seq
+        && other.client == job.client
+        && other.number < job.number
 }
 
 impl Owner {

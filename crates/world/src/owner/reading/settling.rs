@@ -30,7 +30,7 @@ impl Unsettled {
 
     /// Takes out the session's burn, delete or guarded write, and says since when it has waited.
     pub fn take_head_of_lane(&mut self, id: &Name, session: u64) -> Option<(Micros, Job)> {
-        let is_head = |job: &Job| job.origin.session == session && job.bars_its_lane();
+        let is_head = |job: &Job| job.client == session && job.bars_its_lane();
         let place_in =
             |waiters: &Waiters| waiters.iter().rposition(|it| matches!(&it.2, Settling::Request(it) if is_head(&it.0)));
         let (goods, at) =

@@ -21,7 +21,7 @@ pub fn restore_order<T>(works: &mut [T], job_of: fn(&T) -> Option<&Job>) {
     let (mut firsts, mut at) = (Map::default(), 0_usize);
     works.sort_by_cached_key(|work| {
         at += 1;
-        job_of(work).map_or((at, 0), |job| (*firsts.entry(job.sent_by()).or_insert(at), job.origin.seq))
+        job_of(work).map_or((at, 0), |job| (*firsts.entry(job.sent_by()).or_insert(at), job.number))
     });
 }
 
@@ -30,7 +30,7 @@ impl JobFields {
     fn sent_by(&self) -> (u64, Option<Name>) {
         match &self.caller {
             Caller::Script { sender, .. } => (0, Some(sender.object.clone())),
-            Caller::Client(..) => (self.origin.session, None),
+            Caller::Client(..) => (self.client, None),
         }
     }
 
@@ -77,7 +77,7 @@ impl Owner {
             match work {
                 Work::Request(it) if it.sent_by() != job.sent_by() => {}
                 // A later one is only there if this one has been let pass. Parking it again would put it behind that.
-                Work::Request(it) if it.origin.seq > job.origin.seq => return false,
+                Work::Request(it) if it.number > job.number => return false,
                 // A start may take as long as its creator likes, and use the offer at its end.
                 Work::Request(it) if let Op::Withdraw { avatar } = &job.op => is_behind |= it.places_offer_of(avatar),
                 Work::Request(it) => is_behind |= !it.is_event() || !has_begun || !job.is_plain(),
@@ -93,9 +93,9 @@ impl Owner {
         let (queues, mut held) = (&mut self.schedule.queues, Set::default());
         let plain = queues.take_parked(&id.into(), .., |job| {
             if !job.is_plain() && !job.is_event() {
-                held.insert(job.origin.session);
+                held.insert(job.client);
             }
-            job.is_plain() && !held.contains(&job.origin.session)
+            job.is_plain() && !held.contains(&job.client)
         });
         let queue = queues.of_creator(&self.books.kind_of(object).creator);
         queues.put_back(queue, plain.into_iter().map(Work::Request).collect(), queues.rounds.now);

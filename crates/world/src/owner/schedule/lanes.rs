@@ -124,7 +124,7 @@ impl JobFields {
     pub fn source(&self) -> Option<Source<'_>> {
         match &self.caller {
             Caller::Script { sender, .. } => Some(Source::Object(&sender.object)),
-            Caller::Client(..) => self.is_ordered.then_some(Source::Client(self.origin.session)),
+            Caller::Client(..) => self.is_ordered.then_some(Source::Client(self.client)),
         }
     }
 
@@ -204,19 +204,19 @@ impl Owner {
         if let (false, true, Op::Event { avatar: Some(avatar), .. }) =
             (lanes.barred.is_empty(), job.is_of_frame, &job.op)
         {
-            return self.if_barred(lanes.id(&job.object, Source::Avatar(job.origin.session, avatar)), None);
+            return self.if_barred(lanes.id(&job.object, Source::Avatar(job.client, avatar)), None);
         }
         match (job.source()?, &job.op) {
             (Source::Object(sender), _) => self.lane_ahead_of_letter(job, sender, is_call_back),
             _ if lanes.barred.is_empty() => None,
             (client, Op::Event { avatar, .. }) => {
-                let of_avatar = avatar.as_ref().map(|it| lanes.id(&job.object, Source::Avatar(job.origin.session, it)));
+                let of_avatar = avatar.as_ref().map(|it| lanes.id(&job.object, Source::Avatar(job.client, it)));
                 let of_client = lanes.id(&job.object, client);
                 self.if_barred(of_client, Some(Bar::Clash)).or_else(|| self.if_barred(of_avatar?, None))
             }
             (client, Op::Withdraw { avatar }) => {
                 let [of_client, of_avatar] =
-                    [client, Source::Avatar(job.origin.session, avatar)].map(|source| lanes.id(&job.object, source));
+                    [client, Source::Avatar(job.client, avatar)].map(|source| lanes.id(&job.object, source));
                 self.if_barred(of_client, Some(Bar::Clash)).or_else(|| self.if_barred(of_avatar, Some(Bar::Handler)))
             }
             (client, _) => self.if_barred(lanes.id(&job.object, client), None),
@@ -295,7 +295,7 @@ impl Owner {
         let lanes = &mut self.schedule.lanes;
         if let Some(barred) = lanes.barred.get_mut(&lane).filter(|barred| job.is_ordered && barred.has(Bar::Plain)) {
             let until = *barred.patient_until.get_or_insert(now + self.books.capacities.line_patience);
-            lanes.impatient.set(until, (job.origin.session, job.object.clone()));
+            lanes.impatient.set(until, (job.client, job.object.clone()));
         }
     }
 
@@ -336,7 +336,7 @@ impl Owner {
         let now = self.schedule.queues.rounds.now;
         let Some(parked) = self.schedule.queues.lines.get_mut(&lane.into()) else { return };
         // A request may have come from another lane after later ones. A logged send is older than all of them.
-        parked.works.sort_by_key(|work| if let Work::Request(job) = work { job.origin.seq } else { 0 });
+        parked.works.sort_by_key(|work| if let Work::Request(job) = work { job.number } else { 0 });
         couple(&mut parked.works);
         let queue = self.requeue(lane, creator, now);
         self.note_orphans(object, queue, now);

@@ -24,7 +24,7 @@ impl Asker<'_> {
     pub fn of_write(job: &Job) -> Asker<'_> {
         Asker {
             callers: job.callers(),
-            client: job.is_ordered.then_some(Client { session: job.origin.session, is_for_avatar: false }),
+            client: job.is_ordered.then_some(Client { session: job.client, is_for_avatar: false }),
             passes_start: passes_start(&job.op),
             is_in_circle: job.is_in_circle,
             causes_end: if job.has_left_line { 0 } else { u64::MAX },
