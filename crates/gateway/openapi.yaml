@@ -974,6 +974,26 @@ paths:
             application/json:
               schema: { type: object, required: [name, suspended], properties: { name: { type: string }, suspended: { type: boolean } } }
         default: { $ref: "#/components/responses/Error" }
+  /v1/regions/{region}/evict:
+    post:
+      operationId: evict
+      summary: Delete up to 1,000 of a creator's objects in a region, and move their items. Operators only. Safe to repeat.
+      parameters:
+        - { name: region, in: path, required: true, schema: { type: string } }
+        - $ref: "#/components/parameters/key"
+        - $ref: "#/components/parameters/timeout"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: { type: object, required: [creator, to], properties: { creator: { type: string }, to: { type: string } } }
+      responses:
+        "200":
+          description: The region is clear only if `found` is 0.
+          content:
+            application/json:
+              schema: { type: object, required: [found, evicted], properties: { found: { type: integer }, evicted: { type: integer } } }
+        default: { $ref: "#/components/responses/Error" }
   /v1/creators/{name}/objects:
     get:
       operationId: listObjectsOf

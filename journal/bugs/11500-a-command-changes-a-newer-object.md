@@ -11,3 +11,6 @@
 **Cost.** Two questions and one request need format 10. Backups from before lives were saved need `--overwrite-newer`.
 
 **Tests.** `a_newer_object_of_the_same_id_is_left_unless_it_is_asked_for` and `an_eviction_that_stalls_spares_the_next_tenant`, in `crates/cli/tests/http/reverts.rs`.
+
+**Elsewhere.** The console had a second copy of `evict`, in JavaScript, with this bug and [11503](11503-commands-succeed-without-their-work.md). HTTP has no guards, so a route now runs the command's own code, in `crates/gateway/src/evictions.rs`.
+That was chosen over taking the form away, and over guards on two more routes.

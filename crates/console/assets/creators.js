@@ -1,12 +1,14 @@
 // An operator's page for suspending and resuming creators, and for finding and evicting their objects.
 
-import { change, EARLIER, get, hasCode, holder, repeat, url } from "./api.js";
+import { change, EARLIER, get, holder, repeat, url } from "./api.js";
 import { card, form, h, input, note, objectLink, problem, refill, table } from "./dom.js";
 import { checkCreator } from "./names.js";
 
 const REFRESH_MS = 2000;
 const SHOWN_OBJECTS = 1000;
-const EVICTED_AT_ONCE = 50;
+/** An eviction gives up after so many pages that have left something, or have not been full. */
+const EVICTION_ROUNDS = 10;
+const FULL_PAGE = 1000;
 
 /**
  * @param {string} name
@@ -38,36 +40,23 @@ async function listObjects(name) {
 }
 
 /**
- * One round of `lanternfall evict`. A delete fails while its object holds anything, so no item is lost.
  * @param {string} region
  * @param {string} creator
  * @param {string} to
  */
 async function evict(region, creator, to) {
-  const isEvictable = (/** @type {string} */ id) => id.startsWith(`${region}:`) && !id.includes("~");
-  const keeper = await get(url`/v1/objects/${to}`);
-  if (isEvictable(to) && keeper.creator === creator) throw new Error(`${to} would be evicted too. Name another.`);
-  let [evicted, left, after] = [0, 0, ""];
-  /** @param {string} id */
-  async function clear(id) {
-    const object = await get(url`/v1/objects/${id}`);
-    if (object.creator !== creator) return;
-    if (Object.keys(object.items).length > 0)
-      await change("POST", "/v1/transfers", { from: id, to, give: object.items });
-    await change("DELETE", url`/v1/objects/${id}`, "");
-    evicted += 1;
+  let [total, rounds] = [0, 0];
+  while (rounds <= EVICTION_ROUNDS) {
+    /** @type {{ answer: { found: number, evicted: number } }} */
+    const { answer } = await change("POST", url`/v1/regions/${region}/evict`, { creator, to });
+    if (answer.found === 0) {
+      if (total === 0) await checkCreator(creator);
+      return note(`Evicted ${total} objects of ${creator} from ${region}.`);
+    }
+    total += answer.evicted;
+    if (answer.evicted < FULL_PAGE) rounds += 1;
   }
-  for (;;) {
-    /** @type {{ ids: string[] }} */
-    const { ids } = await get(url`/v1/regions/${region}/objects?limit=${EVICTED_AT_ONCE}&after=${after}`);
-    const outcomes = await Promise.allSettled(ids.filter(isEvictable).map(clear));
-    left += outcomes.filter((it) => it.status === "rejected" && !hasCode(it.reason, "not_found")).length;
-    if (ids.length < EVICTED_AT_ONCE) break;
-    after = ids[ids.length - 1];
-  }
-  if (evicted + left === 0) await checkCreator(creator);
-  const advice = left > 0 && `${left} could not be evicted. Suspend the creator, and try again.`;
-  return note(`Evicted ${evicted} objects of ${creator} from ${region}. `, advice);
+  throw new Error(`Evicted ${total} objects, but ${creator} still has some there. Suspend the creator, and try again.`);
 }
 
 function evictForm() {

@@ -72,6 +72,7 @@ fn router(gateway: Arc<Gateway>) -> Router {
         .route("/v1/tokens", get(register::list).post(register::make))
         .route("/v1/tokens/{id}", delete(register::revoke))
         .route("/v1/tokens/{id}/rotate", post(register::rotate))
+        .route("/v1/regions/{region}/evict", post(crate::evictions::first_page))
         .route("/v1/creators", get(creators::suspended))
         .route("/v1/creators/{name}", put(creators::set))
         .route("/v1/creators/{name}/objects", get(creators::objects))

@@ -2,7 +2,7 @@
 //!
 //! No other code compares formats to decide what to write. The release that raises the format again replaces these with its own.
 
-use lanternfall_model::{Format, Formats};
+use lanternfall_model::{Code, Error, Format, Formats};
 
 /// The format of version 0.4.0.
 const PREVIOUS: Format = Format(9);
@@ -10,8 +10,12 @@ const _: () =
     assert!(PREVIOUS.0 == Formats::OF_THIS_BUILD.oldest.0, "this file is for a format that is no longer spoken");
 
 /// An owner of 0.4.0 cannot read `Op::Guarded`, `Ask::Standing` or `Ask::Tenants`.
-pub fn lacks_guards(format: Format) -> bool {
-    format <= PREVIOUS
+pub fn check_guards(command: &str, format: Format) -> Result<(), Error> {
+    if format <= PREVIOUS {
+        let advice = "run `lanternfall upgrade finish` first, or use the command of 0.4.0";
+        return Err(Code::Refused.because(format!("`{command}` needs the newest format; {advice}")));
+    }
+    Ok(())
 }
 
 /// The format of a backup of a world in this format.

@@ -100,6 +100,7 @@ fn every_documented_operation_answers_as_documented() {
         ("post", "/v1/tokens/{id}/rotate", "/v1/tokens/00000000000000fe/rotate", r#"{"role": "game", "name": "old"}"#),
         ("put", "/v1/creators/{name}", "/v1/creators/rook", r#"{"suspended": true}"#),
         ("get", "/v1/creators", "", ""),
+        ("post", "/v1/regions/{region}/evict", "/v1/regions/r/evict", r#"{"creator": "rook", "to": "ann"}"#),
         ("get", "/v1/creators/{name}/objects", "/v1/creators/operator/objects", ""),
         ("post", "/v1/batch", "", r#"{"method": "GET", "path": "/v1/objects/ann"}"#),
         ("get", "/v1/whoami", "", ""),

@@ -215,10 +215,12 @@ fn an_eviction_that_stalls_spares_the_next_tenant() {
         cluster.ok(1, "POST", "/v1/objects", String::from_iter((0..TILES).map(tile)));
     };
     cluster.ok(1, "PUT", "/v1/objects/vault", "{}");
-    for _ in 0..3 {
+    // It stalls at several points of its round trips.
+    for delay_ms in [0, 7, 14, 21, 28] {
         build("wren");
         let mut stalled = evict(&cluster, "wren").spawn().unwrap();
         wait_for("the first deletes", || (ids_in_plot(&cluster) < TILES).then_some(()));
+        std::thread::sleep(std::time::Duration::from_millis(delay_ms));
         signal(stalled.id(), Signal::STOP);
         assert!(evict(&cluster, "wren").status().unwrap().success());
         build("moss");

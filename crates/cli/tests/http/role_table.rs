@@ -49,6 +49,7 @@ ogr      | PATCH /v1/objects/ann | {"set": {"x": 1}, "stay": STAY} | ann | {"Wri
 o        | PATCH /v1/objects/ann | {"mint": {"coins": 1}, "stay": STAY} | ann | {"Supply": {"write": {}, "mint": {"coins": 1}, "burn": {}}}
 oc       | PATCH /v1/objects/r:door | {"stores": {"s": {"k": 1}}} | r:door | {"Mend": {"supply": {"write": {}, "mint": {}, "burn": {}}, "entries": [["s", "k", 1]], "removes_script": false}}
 o        | PATCH /v1/objects/ann | {"mint_unique": {"name": "cleo/hat"}, "stay": STAY} | ann | {"Mend": {"supply": {"write": {}, "mint": {}, "burn": {}}, "entries": [], "mint_unique": {"name": "cleo/hat"}, "removes_script": false}}
+oc       | | | r:door | {"Guarded": [{"life": 0, "state_version": null}, "Delete"]}
 oc       | DELETE /v1/objects/r:door | | r:door | "Delete"
 ogrc     | POST /v1/objects/r:door/events/say | {} | r:door | {"Event": {"name": "say", "args": null}}
 ogr      | POST /v1/objects/r:door/events/say | {"avatar": "ann"} | r:door | {"Event": {"name": "say", "args": null, "avatar": "ann"}}
@@ -96,6 +97,7 @@ o        | DELETE /v1/tokens/00000000000000ff | | $map | {"Admin": {"Revoke": 25
 o        | POST /v1/tokens/00000000000000ff/rotate
 o        | GET /v1/creators | | $map | {"Admin": {"Bans": {"after": ""}}}
 o        | PUT /v1/creators/cleo | {"suspended": false}
+o        | POST /v1/regions/r/evict | {"creator": "nobody", "to": "r:none"}
 oc       | GET /v1/creators/cleo/objects | | r | OBJECTS
 ogrfcdl  | GET /v1/whoami
 ogrfcdl  | GET /v1/nodes

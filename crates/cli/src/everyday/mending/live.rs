@@ -111,11 +111,7 @@ impl World<'_> {
 
     /// The commands name the life of each object that they change, which a node of 0.4.0 cannot read.
     pub fn check_guards(self, command: &str) -> Result<(), Error> {
-        if lanternfall_world::lacks_guards(self.client.map().format) {
-            let advice = "run `lanternfall upgrade finish` first, or use the command of 0.4.0";
-            return Err(Code::Refused.because(format!("`{command}` needs the newest format; {advice}")));
-        }
-        Ok(())
+        lanternfall_world::check_guards(command, self.client.map().format)
     }
 
     pub async fn standing(self, id: &Name) -> Result<Option<Standing>, Error> {
