@@ -35,7 +35,7 @@ A handler that has had an effect is not subject to its client's deadline, the pa
 | The one that it waits out | It has kept others waiting, or waited while handlers nearly fill its share, for ten minutes; or such handlers fill a quarter of the budget | It may be in the way of the handler that would make room. |
 | `partial` | A keyed callee has had its effect, and the keys' reserve cannot hold its result | The result is gone. |
 
-Calls' keys last a day. So once they are full, a shop that is paid before its keyed call loses one sale in each ten minutes, and its other buyers are refused.
+Calls' keys last a day, so a paid call takes one from a reserve ([bug 11307](bugs/11307-a-shop-took-payments-while-its-keys-were-full.md)). This list is of 0.4.0. [Shortages and clocks](shortages-and-clocks.md) has what it missed, and `crates/world/tests/errors_after_effects.txt` is today's.
 
 ## Why the promise keeps two exceptions
 

@@ -41,6 +41,7 @@ paths:
       parameters:
         - $ref: "#/components/parameters/key"
         - $ref: "#/components/parameters/replaces"
+        - $ref: "#/components/parameters/force"
         - name: modules
           in: query
           description: Whether to keep a live module that has not come from the creator's script of its name, or to replace it with that script. Without this, such a deploy is a `conflict`.
@@ -83,6 +84,7 @@ paths:
       parameters:
         - $ref: "#/components/parameters/key"
         - $ref: "#/components/parameters/replaces"
+        - $ref: "#/components/parameters/force"
         - { name: to, in: query, description: A version's hash. The default is the one that was current before., schema: { type: string, pattern: "^[0-9a-f]{8,32}$" } }
       responses:
         "200": { $ref: "#/components/responses/Deployed" }
@@ -1334,6 +1336,7 @@ components:
     store: { name: store, in: path, required: true, description: A name that begins with `_` is private to the object's creator., schema: { type: string } }
     id: { name: id, in: path, required: true, description: "`region:name` or `name`.", schema: { type: string, maxLength: 128 } }
     name: { name: name, in: path, required: true, schema: { type: string, maxLength: 64 } }
+    force: { name: force, in: query, description: "Go to that version even if it would close objects, as a lower `state_version` does. Otherwise the answer is `conflict`.", schema: { type: boolean } }
     replaces: { name: replaces, in: query, description: "The hash that must be current, or `none` for a new script. Otherwise the answer is `conflict`.", schema: { type: string, pattern: "^([0-9a-f]{8,32}|none)$" } }
     before: { name: before, in: query, description: Only failures with lower numbers., schema: { type: integer } }
     through: { name: through, in: query, description: Only failures up to this number., schema: { type: integer } }

@@ -665,3 +665,14 @@ Up to 94 they are the bugs of 62b93f0, ranked within their kinds. Those from 100
 | [11009](11009-a-count-times-out-beside-own-sales.md) | A count timed out beside its own object's sales | Fixed |
 | [10800](10800-a-final-timeout-is-resent-for-ever.md) | The advice for a timeout that its key keeps was to resend it, which looped for ever | Fixed |
 | [10200](10200-a-shift-by-two-to-the-31.md) | A shift by 2^31 bits left its value as it was | Fixed |
+| [11300](11300-a-shared-limit-of-the-engine-ended-paid-handlers.md) | A limit that handlers share in the engine ended paid ones | Fixed |
+| [11301](11301-our-own-queue-timed-calls-out.md) | A wait in our own queue counted towards a call's timeout | Fixed |
+| [11302](11302-a-wait-for-a-rival-timed-out-another-branch.md) | A wait for a rival timed out another branch's trade | Fixed |
+| [11303](11303-a-suspension-timed-out-a-paid-handler.md) | A suspension timed out a paid handler's write or call | Fixed |
+| [11304](11304-a-long-start-timed-out-its-callers.md) | An `_upgrade` of over 2 s, or any slow handler, timed out the paid callers behind it | Fixed |
+| [11305](11305-a-payday-stopped-at-its-own-state.md) | A payday stopped at a limit that no page named | Fixed |
+| [11306](11306-a-deploy-accepted-an-edit-that-must-fail.md) | A deploy accepted an edit that had to fail after its payment | Fixed |
+| [11307](11307-a-shop-took-payments-while-its-keys-were-full.md) | A shop took payments while the keys of its calls were full | Fixed |
+| [11308](11308-a-replay-gave-another-shift.md) | A handler that 0.3.0 had suspended got another result from a shift | Fixed |
+| [11309](11309-a-rollback-closed-objects-with-no-warning.md) | A rollback closed objects or revived barred handlers, with no warning | Fixed |
+| [11310](11310-a-suspension-denied-a-call-back.md) | A suspension denied a call back to a paid handler | Fixed |

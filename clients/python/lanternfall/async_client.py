@@ -108,20 +108,31 @@ class AsyncClient:
     async def __aexit__(self, *exception: object) -> None:
         await self.close()
 
-    async def deploy(self, name: str, source: str, *, replaces: str | None = None, key: str | None = None) -> str:
+    async def deploy(
+        self, name: str, source: str, *, replaces: str | None = None, force: bool = False, key: str | None = None
+    ) -> str:
         """Makes `source` the script's current code, and returns its hash.
 
         With `replaces`, it raises `conflict` unless that hash is the current one, or is "none" and the script is new.
+        It also does so for a lower `state_version`, unless `force` is set.
         """
         path = path_of("/v1/scripts/{}", name)
-        return str((await self._change("PUT", path, source.encode(), key, replaces=replaces))["hash"])
+        forced = "true" if force else None
+        return str((await self._change("PUT", path, source.encode(), key, replaces=replaces, force=forced))["hash"])
 
     async def rollback(
-        self, name: str, *, to: str | None = None, replaces: str | None = None, key: str | None = None
+        self,
+        name: str,
+        *,
+        to: str | None = None,
+        replaces: str | None = None,
+        force: bool = False,
+        key: str | None = None,
     ) -> str:
         """Goes back to the version with the hash `to`, or else to the one that was current before. Returns its hash."""
         path = path_of("/v1/scripts/{}/rollback", name)
-        return str((await self._change("POST", path, None, key, to=to, replaces=replaces))["hash"])
+        forced = "true" if force else None
+        return str((await self._change("POST", path, None, key, to=to, replaces=replaces, force=forced))["hash"])
 
     async def versions(self, name: str) -> tuple[str, list[str]]:
         """The script's current hash, and those of all the versions that it keeps, last deployed first."""

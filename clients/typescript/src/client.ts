@@ -402,13 +402,20 @@ export class Client {
   }
 
   /** Makes `source` the script's code, and returns its hash. With `replaces`, that hash must be the current one. */
-  async deploy(name: string, source: string, { key, ...query }: { replaces?: string } & Keyed = {}): Promise<string> {
+  async deploy(
+    name: string,
+    source: string,
+    { key, ...query }: { replaces?: string; force?: boolean } & Keyed = {},
+  ): Promise<string> {
     const request = { method: "PUT", path: route`/scripts/${name}`, query, body: checkText("a source", source), key };
     return (await this.change<{ hash: string }>(request)).hash;
   }
 
   /** Goes back to the version `to`, or else to the one that was current before. Returns its hash. */
-  async rollback(name: string, { key, ...query }: { to?: string; replaces?: string } & Keyed = {}): Promise<string> {
+  async rollback(
+    name: string,
+    { key, ...query }: { to?: string; replaces?: string; force?: boolean } & Keyed = {},
+  ): Promise<string> {
     return (await this.change<{ hash: string }>({ method: "POST", path: route`/scripts/${name}/rollback`, query, key }))
       .hash;
   }

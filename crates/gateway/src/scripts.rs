@@ -29,6 +29,8 @@ pub struct Versions {
     replaces: Option<Name>,
     /// Only for a rollback.
     to: Option<Name>,
+    #[serde(default)]
+    force: bool,
 }
 
 /// Which text a deploy takes for a live module that has not come from the creator's script of its name.
@@ -65,7 +67,7 @@ pub async fn deploy(
     mut caller: Caller,
     Path(name): Path<String>,
     Query(whose): Query<Whose>,
-    Query(Versions { replaces, .. }): Query<Versions>,
+    Query(Versions { replaces, force, .. }): Query<Versions>,
     Query(Modules { modules: choice }): Query<Modules>,
     body: Body,
 ) -> Answer {
@@ -80,7 +82,7 @@ pub async fn deploy(
         Err(error) if matches!(error.code, Code::Invalid | Code::Limit | Code::Conflict) => Err(error),
         Err(error) => Err(error)?,
     };
-    let revision = Revision { to: Wanted::Gathered { text: source, modules }, replaces };
+    let revision = Revision { to: Wanted::Gathered { text: source, modules }, replaces }.forced(force);
     caller.change(&id, revision.into_op(), |reply| show(&name, reply)).await
 }
 
@@ -136,10 +138,10 @@ pub async fn rollback(
     mut caller: Caller,
     Path(name): Path<String>,
     Query(whose): Query<Whose>,
-    Query(Versions { replaces, to }): Query<Versions>,
+    Query(Versions { replaces, to, force }): Query<Versions>,
 ) -> Answer {
     let id = script_id(&mut caller, &name, whose)?;
-    let revision = Revision { to: to.map_or(Wanted::Previous, Wanted::Version), replaces };
+    let revision = Revision { to: to.map_or(Wanted::Previous, Wanted::Version), replaces }.forced(force);
     caller.change(&id, revision.into_op(), |reply| show(&name, reply)).await
 }
 

@@ -8,4 +8,8 @@ unsafe extern "C" {
     /// with no mark grow as in stock Luau. See `patches.rs`.
     #[link_name = "lanternfall_mark_tables"]
     pub safe fn mark_tables(marks: bool);
+
+    /// Says whether a shift by 2^31 bits or more leaves its value as it was on this thread, as it did in stock Luau.
+    #[link_name = "lanternfall_ignore_far_shifts"]
+    pub safe fn ignore_far_shifts(ignores: bool);
 }

@@ -27,7 +27,7 @@ pub const BYTECODE_BYTES: usize = 512 << 10;
 /// One handler's waits. Reads do not count, since the same read may wait on one run and not on another.
 pub const SUSPENSIONS: u32 = 1_024;
 /// The inputs that a suspended handler has had, which its replay needs.
-pub const NOTES_BYTES: usize = 1 << 20;
+pub const NOTES_BYTES: usize = 8 << 20;
 /// The states in one answer.
 pub const ANSWER_BYTES: usize = 2 << 20;
 /// Functions in one `world.all`.

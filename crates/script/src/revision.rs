@@ -100,6 +100,11 @@ impl Run {
                 }
                 // These do not say what was asked, which the view may have decided.
                 Tag::Store | Tag::Offer if is_renewed => return None,
+                Tag::Difference
+                    if is_renewed && !self.notes.replayed_fields.iter().flatten().any(|it| it.2 == *place) =>
+                {
+                    return None;
+                }
                 _ => {
                     notes.extend_from_slice(note.1);
                     false

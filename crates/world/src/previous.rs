@@ -27,3 +27,14 @@ pub fn backup_format(format: Format) -> u32 {
 pub fn knows_one_archive(format: Format) -> bool {
     format <= PREVIOUS
 }
+
+/// Version 0.4.0 could not replay a note of a difference.
+#[inline]
+pub fn notes_whole_values(format: Format) -> bool {
+    format <= PREVIOUS
+}
+
+/// Format 9 has no `PeerMessage::ScarceKeys`.
+pub fn lacks_word_of_keys(format: Format) -> bool {
+    format <= PREVIOUS
+}

@@ -121,6 +121,34 @@ pub fn check_upgradable(from: u32, script: &Script) -> Result<(), Error> {
     Ok(())
 }
 
+const HOW_TO_FORCE: &str = "to do it all the same, add `--force`, or `?force=true` over HTTP";
+
+/// For a deploy or a rollback that is not forced. The script's home does not know which objects have upgraded.
+pub fn check_not_lower(from: u32, script: &Script) -> Result<(), Error> {
+    let (to, name) = (script.state_version(), &script.name);
+    if to < from {
+        return Err(Code::Conflict.because(format!(
+            "this would lower the state_version of {name} from {from} to {to}, and close each of its objects that has been \
+             made or upgraded at a higher one. Their events and calls would get `conflict`, which ends paid callers half-way. \
+             Deploy the earlier code with a state_version of {} and an `_upgrade` that converts back, or, {HOW_TO_FORCE}",
+            from.saturating_add(1)
+        )));
+    }
+    Ok(())
+}
+
+/// For a rollback that is not forced. The check itself is too slow for a node's core.
+pub fn check_not_barred(script: &Script) -> Result<(), Error> {
+    if !script.keeps_tables() && lanternfall_script::may_have_gaps(&String::from_utf8_lossy(&script.source)) {
+        return Err(Code::Conflict.because(format!(
+            "that version of {} is older than the check of sleeps. Its handlers that fail the check would get `script_error`, \
+             which ends paid callers half-way. Deploy its source, which is checked, or, {HOW_TO_FORCE}",
+            script.name
+        )));
+    }
+    Ok(())
+}
+
 /// Checks that the script can take an object whose state has this version, at once or after its `_upgrade`.
 pub fn check_fit(id: &Name, version: u32, script: &Script) -> Result<(), Error> {
     let (name, own) = (&script.name, script.state_version());

@@ -312,7 +312,7 @@ impl SimWorld {
             None => Source::read_module(&self.folder, &name)
                 .map_err(|cause| Code::NotFound.because(format!("{cause:#}")))?,
         };
-        self.cluster.deploy(&name, Program::new(&name, source).checked()?)?;
+        self.cluster.force_deploy(&name, Program::new(&name, source).checked()?)?;
         self.deployed.insert(name);
         self.cluster.run_for(SETTLE);
         Ok(())

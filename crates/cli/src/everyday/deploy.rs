@@ -45,11 +45,20 @@ pub struct Args {
     /// Fail with `conflict` unless this version is the current one. `none` means that the script must be new
     #[arg(long, value_name = "HASH", conflicts_with = "watch")]
     replaces: Option<Name>,
+    // Off because paid handlers that call a closed object end half-way. Turn it on before a `revert`. See
+    // journal/bugs/11309-a-rollback-closed-objects-with-no-warning.md.
+    /// Go to that version even if it would close objects, as a lower `state_version` does
+    #[arg(long, conflicts_with = "watch")]
+    force: bool,
     #[command(flatten)]
     pub(super) once: Once,
 }
 
 impl Args {
+    fn revision(&self, to: Wanted) -> Revision {
+        Revision { to, replaces: self.replaces.clone() }.forced(self.force)
+    }
+
     fn name_of(&self, file: &Path) -> String {
         self.name.clone().unwrap_or_else(|| script_name(file))
     }
@@ -80,7 +89,7 @@ pub async fn run(mut args: Args, common: &Common) -> anyhow::Result<()> {
     }
     let names = Vec::from_iter(programs.iter().map(|program| program.name.to_string()));
     for (done, program) in programs.iter().enumerate() {
-        let deployed = deploy(program, args.replaces.clone(), &key, &client, common).await;
+        let deployed = deploy(program, &args, &key, &client, common).await;
         deployed.map_err(|error| after("deployed", &names[..done], error))?;
     }
     Ok(())
@@ -90,13 +99,18 @@ pub async fn run(mut args: Args, common: &Common) -> anyhow::Result<()> {
 async fn roll_back(args: &Args, key: &Key, client: &Client, common: &Common) -> anyhow::Result<()> {
     let names = Vec::from_iter(args.files.iter().map(|file| args.name_of(file)));
     for name in &names[1..] {
-        if versions_of(name, None, &common.http()?)?.all.len() < 2 {
+        let versions = versions_of(name, None, &common.http()?)?;
+        if versions.all.len() < 2 {
             Err(Code::Conflict.because(format!("{name} has no earlier version, so none was rolled back")))?;
+        }
+        if versions.has_lower_fallback() && !args.force {
+            let why = "would go to a lower state_version and close objects, which needs --force";
+            Err(Code::Conflict.because(format!("{name} {why}, so none was rolled back")))?;
         }
     }
     for (done, name) in names.iter().enumerate() {
         let to = args.to.clone().map_or(Wanted::Previous, Wanted::Version);
-        let revised = revise(name, Revision { to, replaces: args.replaces.clone() }, key, client, common).await;
+        let revised = revise(name, args.revision(to), key, client, common).await;
         announce("rolled back", name, &revised.map_err(|error| after("rolled back", &names[..done], error))?, common);
     }
     Ok(())
@@ -143,16 +157,10 @@ async fn revise(name: &str, revision: Revision, key: &Key, client: &Client, comm
     }
 }
 
-async fn deploy(
-    program: &Program,
-    replaces: Option<Name>,
-    key: &Key,
-    client: &Client,
-    common: &Common,
-) -> Result<(), Error> {
+async fn deploy(program: &Program, args: &Args, key: &Key, client: &Client, common: &Common) -> Result<(), Error> {
     let deployed = async {
         let to = Wanted::Source(program.checked()?.into());
-        revise(&program.name, Revision { to, replaces }, key, client, common).await
+        revise(&program.name, args.revision(to), key, client, common).await
     };
     let hash = deployed.await.inspect_err(|error| show_place(program, error, common))?;
     announce("deployed", &program.name, &hash, common);
@@ -160,9 +168,9 @@ async fn deploy(
 }
 
 /// Sits out an outage, under one key, so that no later save comes between its tries.
-async fn deploy_save(program: &Program, client: &Client, common: &Common) {
+async fn deploy_save(program: &Program, args: &Args, client: &Client, common: &Common) {
     let key = doubt::new_key();
-    while let Err(error) = deploy(program, None, &key, client, common).await {
+    while let Err(error) = deploy(program, args, &key, client, common).await {
         let may_pass = error.code.is_transient() && !error.is_final();
         common.report(&error.into());
         if !may_pass {
@@ -182,7 +190,7 @@ async fn watch(args: &Args, client: &Client, common: &Common) -> anyhow::Result<
         for (seen, tried) in seen.iter_mut().zip(&mut tried) {
             let Ok(now) = Source::read(seen.path()).map(|source| Program::new(&seen.name, source)) else { continue };
             if now == *seen && tried.as_ref() != Some(&now) {
-                deploy_save(&now, client, common).await;
+                deploy_save(&now, args, client, common).await;
                 *tried = Some(now.clone());
             }
             *seen = now;

@@ -44,6 +44,16 @@ pub struct Versions {
     current: String,
     #[serde(rename = "versions")]
     pub all: Vec<String>,
+    state_versions: Vec<u32>,
+    fallback: Option<String>,
+}
+
+impl Versions {
+    /// Whether the older version that ran last has a lower `state_version` than the current one.
+    pub fn has_lower_fallback(&self) -> bool {
+        let of = |hash: &String| self.all.iter().zip(&self.state_versions).find(|it| it.0 == hash).map(|it| it.1);
+        self.fallback.as_ref().is_some_and(|fallback| of(fallback) < of(&self.current))
+    }
 }
 
 pub fn versions_of(name: &str, creator: Option<String>, http: &Http) -> anyhow::Result<Versions> {
@@ -70,7 +80,7 @@ pub async fn run(Args { delete, versions, creator, once }: Args, common: &Common
         note_only_reads();
     }
     if let Some(name) = versions {
-        let Versions { current, all } = versions_of(&name, creator, &http)?;
+        let Versions { current, all, .. } = versions_of(&name, creator, &http)?;
         for hash in all {
             let is_current = current == hash;
             let mark = if is_current { " (current)" } else { "" };

@@ -151,7 +151,7 @@ fn a_hundred_shops_that_a_bad_upgrade_has_emptied_sell_again_after_a_rollback_an
     let touch = |id: &String| operator.send(&format!("POST /v1/objects/{id}/events/touch"), "{}").status == 200;
     shops.iter().for_each(|id| crate::cluster::wait_for("the deploy", || touch(id).then_some(())));
     archive_once(&cluster, dir, &[]);
-    cluster.ok(1, "POST", "/v1/scripts/shop/rollback?creator=wren", "");
+    cluster.ok(1, "POST", "/v1/scripts/shop/rollback?creator=wren&force=true", "");
     crate::cluster::wait_for("the rollback", || (buy(&shops[1]).failure().1 == "conflict").then_some(()));
     cluster.ok(1, "DELETE", "/v1/objects/r99:shop", "");
 

@@ -247,8 +247,8 @@ impl<'t> Walk<'t> {
     fn global_function(&mut self, name: &'t str, arguments: &Values<'t>) -> Values<'t> {
         let first = arguments.get(0);
         match name {
-            "pcall" => self.protected(first, &arguments.skip(1), &Value::default()),
-            "xpcall" => self.protected(first, &arguments.skip(2), arguments.get(1)),
+            "pcall" => self.catching(|walk| walk.protected(first, &arguments.skip(1), &Value::default())),
+            "xpcall" => self.catching(|walk| walk.protected(first, &arguments.skip(2), arguments.get(1))),
             "error" => {
                 self.note_in_search(("leave", None::<Formula>));
                 self.note_sequel(Sequel::Other);
@@ -320,6 +320,9 @@ impl<'t> Walk<'t> {
         }
         if matches!(name, "sort" | "remove" | "clear") {
             table.tables().for_each(|table| self.note_own_edit(table));
+        }
+        if matches!(name, "insert" | "sort" | "remove" | "clear") {
+            table.tables().for_each(|table| self.judge_edit_of_own(table));
         }
         self.may_edit_event |= table.referents.is_empty() && matches!(name, "sort" | "remove" | "clear" | "insert");
         self.require(table);
@@ -495,7 +498,11 @@ impl<'t> Walk<'t> {
         self.deed = outer;
         self.note_call_of_world(name);
         // Until its first trade, a handler's reads end no turn, and nor does that trade.
-        let only_pauses = self.waits == Waits::Turns && !self.flow.has_traded_or_waited;
+        let may_end_turn =
+            if self.stale_edits.is_some() { self.may_end_turn(name) } else { self.flow.has_traded_or_waited };
+        let only_pauses = self.waits == Waits::Turns && !may_end_turn;
+        self.flow.has_had_effect |= matches!(name, "write" | "call" | "trade");
+        self.flow.has_traded_in_turn |= name == "trade";
         match name {
             "write" | "call" if self.waits == Waits::Opening && self.lets_go(name, arguments) => {
                 self.pass(GapKind::Lock)
@@ -640,6 +647,7 @@ impl<'t> Walk<'t> {
         self.changed_by_letter.values_mut().for_each(|precedes_gap| *precedes_gap = true);
         self.flow.pass(Gap { kind, line: self.line });
         self.kept.turn_began = self.reads.len();
+        self.stale_edits.iter_mut().for_each(|edits| edits.is_branch_new = false);
         self.may_raise();
     }
 
@@ -653,7 +661,9 @@ impl<'t> Walk<'t> {
             }
             self.branches.count += 1;
             self.branches.running = is_checked.then_some((self.branches.count, self.reads.len())).or(outer);
+            self.stale_edits.iter_mut().for_each(|edits| edits.is_branch_new = true);
             let result = self.protected(&Value::of(function, 0), &Values::default(), &Value::default());
+            self.stale_edits.iter_mut().for_each(|edits| edits.is_branch_new = false);
             self.store(results, &Value::default(), result.get(1).clone());
         }
         self.branches.running = outer;

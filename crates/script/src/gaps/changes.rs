@@ -352,6 +352,9 @@ impl<'t> Walk<'t> {
             Manner::Clears => Extent::Clearing,
         };
         self.note_edit(table, held.child(key.key), extent);
+        if !matches!(manner, Manner::Inserts) {
+            self.note_replacement(&held.child(key.key), value);
+        }
         self.note_home(value, &held.child(key.key));
     }
 

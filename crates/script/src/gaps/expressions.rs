@@ -433,6 +433,7 @@ impl<'t> Walk<'t> {
             self.nested(|walk| match referent {
                 Referent::Object => {
                     walk.part_from_state();
+                    walk.note_replacement(&Place::state(), value);
                     walk.change(Place::state(), value, manner)
                 }
                 Referent::Place(place) if walk.is_append(table, key) => {
@@ -440,6 +441,7 @@ impl<'t> Walk<'t> {
                 }
                 Referent::Place(place) => walk.change_entry((table, place), key, value, manner),
                 Referent::Table(id) => {
+                    walk.judge_edit_of_own(*id);
                     walk.store(*id, key, value.clone());
                     if let Some(fallback) = walk.metamethod(*id, "__newindex") {
                         walk.set(&fallback, key, value, manner);

@@ -53,6 +53,9 @@ pub struct Flow<'t> {
     pub is_dead: bool,
     /// On some path.
     pub has_traded_or_waited: bool,
+    /// Likewise. An effect here is a trade, a write or a call.
+    pub has_had_effect: bool,
+    pub has_traded_in_turn: bool,
     /// The variables that have been assigned since they were declared.
     pub assigned: BTreeMap<Cell, Value<'t>>,
     /// The reads on any path, each with the gap that has followed it.
@@ -99,6 +102,8 @@ impl<'t> Flow<'t> {
             return;
         }
         self.has_traded_or_waited |= other.has_traded_or_waited;
+        self.has_had_effect |= other.has_had_effect;
+        self.has_traded_in_turn |= other.has_traded_in_turn;
         for (cell, value) in &mut self.assigned {
             value.absorb(other.assigned.remove(cell).unwrap_or_else(|| variables[*cell].value.clone()));
         }
@@ -206,7 +211,7 @@ impl<'t> Flow<'t> {
     }
 
     pub fn pass(&mut self, gap: Gap) {
-        self.has_traded_or_waited = true;
+        (self.has_traded_or_waited, self.has_traded_in_turn) = (true, false);
         if gap.kind != GapKind::BetweenBranches {
             self.used.clear();
         }

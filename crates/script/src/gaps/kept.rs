@@ -145,6 +145,7 @@ impl<'t> Walk<'t> {
     }
 
     pub fn note_look_at_fetched(&mut self, fetch: ReadId, read: ReadId) {
+        self.note_read_of_kept(fetch, read);
         let home = self
             .kept
             .new_homes
@@ -203,6 +204,7 @@ impl<'t> Walk<'t> {
     pub fn note_edit(&mut self, table: &Value<'t>, place: Place<'t>, extent: Extent) {
         self.charge(1 + table.sources.len());
         self.note_use_of_state(table, true);
+        self.judge_edit_of_fetched(table, &Place(place.0[..place.0.len() - 1].into()));
         if self.waits != Waits::Turns {
             self.kept.edits.push((place, self.line));
         } else if table.sources.iter().all(|read| self.flow.gap_after(*read).is_none()) {

@@ -13,8 +13,8 @@
 //! The last two may use no value that was read before the gap, except to ask whether it is still the same. Nor may the key
 //! of a change, or any call of `world` that has an effect, unless the handler took that value out of the state at once. What a loop's
 //! earlier round has used counts as read, unless this round stands on its own. A write or call to `self.id` is followed like any other code,
-//! and so are the handlers that it has run `later`. Nor may it look at an entry of a `kept` table that others edit.
-//! A handler that is too intricate to follow is refused.
+//! and so are the handlers that it has run `later`. Nor may it look at an entry of a `kept` table that others edit,
+//! or make one of the `stale_edits`. A handler that is too intricate to follow is refused.
 //!
 //! A script may have been stored before the walk refused it. Once the world is in format 9, its refused handlers are `barred` from waiting.
 //! Those that began earlier go on, so a node walks a handler again once something that it has read
@@ -37,6 +37,7 @@ mod premises;
 mod reasons;
 mod retest;
 mod shifts;
+mod stale_edits;
 mod values;
 mod walk;
 
@@ -163,11 +164,16 @@ struct Review<'t> {
 
 /// The files of a bundle, unless it plainly has nothing to check.
 fn parse_if_it_waits(bundle: &str) -> Option<Vec<File<'_>>> {
+    may_have_gaps(bundle).then(|| parse(bundle))?
+}
+
+/// If not, none of its handlers is barred. It only looks for words, so it is quick.
+pub fn may_have_gaps(bundle: &str) -> bool {
     let is_wait = |token: &Token| {
         matches!(token, Token::Word("sleep" | "lock" | "all" | "hold") | Token::Text("sleep" | "lock" | "all"))
     };
     let may_wait = source::tokens(bundle).iter().any(|(_, token)| is_wait(token));
-    (may_wait || shifts::may_be_in(bundle.as_bytes())).then(|| parse(bundle))?
+    may_wait || shifts::may_be_in(bundle.as_bytes())
 }
 
 fn review<'t>(files: &'t [File]) -> Review<'t> {
@@ -228,9 +234,33 @@ fn is_start(handler: &str) -> bool {
 
 /// The changes for which a deploy refuses a bundle that compiles.
 pub fn refusals(bundle: &str) -> Vec<Finding> {
-    let Some(files) = parse_if_it_waits(bundle) else { return Vec::new() };
-    let Review { by_handler, shifts, .. } = review(&files);
-    locate(&files, shifts.into_iter().chain(by_handler.into_iter().flat_map(|(_, findings)| findings)).collect())
+    let Some(files) = parse(bundle) else { return Vec::new() };
+    let Review { by_handler, shifts, .. } = if may_have_gaps(bundle) { review(&files) } else { Review::default() };
+    let findings = shifts.into_iter().chain(by_handler.into_iter().flat_map(|(_, findings)| findings));
+    locate(&files, findings.chain(failing_edits(&files)).collect())
+}
+
+fn failing_edits(files: &[File]) -> Problems {
+    let (mut walk, mut problems) = (Walk::load(files), Vec::new());
+    for name in walk.handler_names() {
+        // No rival passes a start.
+        for waits in [Waits::Turns, Waits::Open].into_iter().take(if name.text.is_some_and(is_start) { 1 } else { 2 }) {
+            walk.stale_edits = Some(Default::default());
+            walk.handler(name, waits);
+            for (line, held, gap) in walk.stale_edits.take().into_iter().flat_map(|edits| edits.found) {
+                let (gap_at, when) = (
+                    name_of(files, gap.line, line),
+                    if waits == Waits::Open { " if another handler has changed it since" } else { "" },
+                );
+                let message = format!(
+                    "this changes {held} through a table from before the wait on {gap_at}, which raises `conflict`{when}; \
+                     fetch the table again after the wait"
+                );
+                problems.push((line, message));
+            }
+        }
+    }
+    problems
 }
 
 /// The looks for which a handler is stopped if version 0.2.0 could have deployed its script.

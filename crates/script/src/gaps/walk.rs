@@ -8,6 +8,7 @@ use super::kept::Kept;
 use super::later::Later;
 use super::reasons::{Sequel, TestId};
 use super::shifts::Shifts;
+use super::stale_edits::StaleEdits;
 use super::values::{
     Cell, Closure, Key, Line, Outcome, Place, ReadId, Referent, Scope, Symbol, Table, TableId, Value, Values, Variable,
     symbol_of,
@@ -107,6 +108,8 @@ pub struct Walk<'t> {
     pub changed_by_letter: BTreeMap<Place<'t>, bool>,
     pub shifts: Shifts<'t>,
     pub kept: Kept<'t>,
+    /// Present in the walks that look for those.
+    pub stale_edits: Option<StaleEdits<'t>>,
     /// The first that lets other handlers in.
     pub first_gap: Option<Gap>,
     /// It has stored into a table that the script has not made, and that is no part of the object.

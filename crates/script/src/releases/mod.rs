@@ -54,17 +54,21 @@ pub struct Rules {
     refusals: Format,
     /// Version 0.2.0 let older handlers' writes and calls take `hold`, and left no sign of that either.
     was_given_hold: bool,
+    /// Version 0.3.0 or an earlier one began it. Their notes look like those of 0.4.0, so a replay tries this last.
+    predates_ranks: bool,
 }
 
 impl Rules {
     /// Top-level code runs again on every node long after its deploy, so it may do all that any release let it.
-    pub const OF_TOP_LEVEL: Rules = Rules { format: Format::First, refusals: Format::Current, was_given_hold: false };
+    pub const OF_TOP_LEVEL: Rules =
+        Rules { format: Format::First, refusals: Format::Current, was_given_hold: false, predates_ranks: false };
 
     pub fn of(format: Format) -> Rules {
         Rules {
             format,
             refusals: if format <= Format::Second { format } else { Format::Current },
             was_given_hold: false,
+            predates_ranks: false,
         }
     }
 
@@ -117,7 +121,9 @@ impl Attempt {
                 let has_guess = self.guesses.lock().expect("no guess panics").advance();
                 self.round += u8::from(!has_guess);
                 if !has_guess && (has_passed_limit || self.rules.format > Format::Third || self.round == ROUNDS) {
-                    return None;
+                    let first = Attempt::first(self.rules.format);
+                    let older = Attempt { rules: Rules { predates_ranks: true, ..first.rules }, ..first };
+                    return (!self.rules.predates_ranks && !has_passed_limit).then_some(older);
                 }
                 Attempt::first(self.rules.format).rules.refusals
             }

@@ -65,6 +65,11 @@ pub enum Quirk {
     ShortListsKeepNulls,
     /// Nothing noted who had changed what a handler had seen.
     NoReviewNotes,
+
+    /// A shift by 2^31 bits or more left its value as it was.
+    IgnoresFarShifts,
+    /// No error suggested `store:ahead`.
+    NeverSuggestsAhead,
 }
 
 /// Words of a `conflict`, and what they were under a quirk, newest first. A handler may keep a message, so its replay must
@@ -94,6 +99,7 @@ impl Rules {
             PausesCopyConstants | BareLostNotes | UnmarkedTables => self.format <= Format::Third,
             NoGate | OneLeg | NoGoods | PlainMessages | PagesSaveAllTables => self.format <= Format::Fourth,
             ShortListsKeepNulls | NoReviewNotes => self.format <= Format::Fifth,
+            IgnoresFarShifts | NeverSuggestsAhead => self.predates_ranks,
             TablesLastOneTurn => self.format != Format::Current,
         }
     }

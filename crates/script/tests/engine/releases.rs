@@ -363,3 +363,27 @@ fn a_handler_of_7cc21189_may_set_its_own_element_of_a_list_that_a_rival_has_chan
         }
     }
 }
+
+/// The notes of 0.3.0 and 0.4.0 look alike. These are made by a script that spells out what each of them gave.
+#[test]
+fn a_handler_replays_with_the_shift_and_the_suggestion_that_its_release_gave() {
+    let unknown =
+        "select(2, pcall(function() local line = world.store('line'); return line['he' .. 'ad'] end)).message";
+    let today = Rig::new(&format!("return {unknown}"), json!({})).run().unwrap();
+    let earlier = json!(today.as_str().unwrap().replace("; did you mean store:ahead?", ""));
+    assert_ne!(today, earlier);
+    let shifts = ["rshift", "lshift", "arshift"].map(|shift| format!("bit32.{shift}(7, tonumber('2654435769'))"));
+    let of_shifts = shifts.iter().map(|shift| (shift.as_str(), [json!(7), json!(0)]));
+    for (value, results) in of_shifts.chain([(unknown, [earlier, today])]) {
+        for result in results {
+            let body = |value: &str| format!("local it = {value}; self.state.ticket = it; world.sleep(1); return it");
+            let mut rig = Rig::new(&body(&result.to_string()), json!({}));
+            let mut handler = rig.start().waits();
+            rig.engine.take_notes(&mut handler, &mut rig.notes);
+            rig.engine.discard(handler);
+            let script = compile("s", &crate::rig::handler(&body(value))).unwrap();
+            let handler = rig.replay(&script, &rig.notes.clone()).unwrap();
+            assert_eq!(rig.resume(handler, 0).outcome().unwrap(), result, "{value}");
+        }
+    }
+}

@@ -148,6 +148,10 @@ impl Host for Mock {
         self.wants_looks
     }
 
+    fn notes_whole_values(&self) -> bool {
+        self.runs_refused_handlers
+    }
+
     fn runs_refused_handlers(&self) -> bool {
         self.runs_refused_handlers
     }

@@ -31,7 +31,7 @@ pub use meddling::Fate;
 pub use network::{Network, Weather};
 pub use packet::{Address, ClientIndex, MachineNumber, Packet};
 pub use processor::Processor;
-pub use requests::{create_op, event_op};
+pub use requests::{create_op, event_op, forced_op};
 pub use restore::file_of;
 
 use agenda::Agenda;

@@ -2,7 +2,7 @@
 
 use super::{Cluster, RequestId, Setup};
 use lanternfall_client::Call;
-use lanternfall_model::protocol::{Create, ObjectView, Op, Outcome, Reply};
+use lanternfall_model::protocol::{Create, ObjectView, Op, Outcome, Reply, Revision, Wanted};
 use lanternfall_model::{
     Error, Items, MS, Name, NodeId, OPERATOR, Offer, Packed, SECOND, ShardId, format_name, limits, script_object_id,
 };
@@ -13,6 +13,10 @@ const PATIENCE_MS: u32 = 20_000;
 pub fn create_op(script: Option<&str>, state: Json, items: &[(&str, u64)]) -> Op {
     let (state, items) = (Packed::from_json(&state), Items::of(items.iter().copied()));
     Op::Create(Box::new(Create { script: script.map(Name::from), state, items, creator: None }))
+}
+
+pub fn forced_op(to: Wanted) -> Op {
+    Revision { to, replaces: None }.forced(true).into_op()
 }
 
 pub fn event_op(name: &str, args: Json, avatar: Option<&str>, offer: Option<Offer>) -> Op {
@@ -60,6 +64,11 @@ impl Cluster {
 
     pub fn deploy(&mut self, name: &str, source: &str) -> Outcome {
         self.call(&script_object_id(OPERATOR, name), Op::Deploy { source: source.into() })
+    }
+
+    /// The same, even if it lowers `state_version`.
+    pub fn force_deploy(&mut self, name: &str, source: &str) -> Outcome {
+        self.call(&script_object_id(OPERATOR, name), forced_op(Wanted::Source(source.into())))
     }
 
     pub fn create(&mut self, id: &str, script: Option<&str>, state: Json, items: &[(&str, u64)]) -> Outcome {

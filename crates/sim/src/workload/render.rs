@@ -2,8 +2,9 @@
 
 use super::{Action, Bound, COINS, GEMS, Part, Plan, SECRET, Tag};
 use crate::cluster::event_op;
+use crate::cluster::forced_op;
 use lanternfall_client::Call;
-use lanternfall_model::protocol::{Create, Key, Op, Supply, Transfer, Write};
+use lanternfall_model::protocol::{Create, Key, Op, Supply, Transfer, Wanted, Write};
 use lanternfall_model::{Items, Name, Packed, Role, format_name};
 use serde_json::{Value as Json, json};
 
@@ -82,8 +83,8 @@ impl Plan {
                 Plan::creation(&self.creators[tag % self.creators.len()], &Items::of([(GEMS, *gems)]), *failures)
             }
             Action::Delete => Op::Delete,
-            Action::Deploy { edition } => Op::Deploy { source: source(*edition) },
-            Action::Rollback => Op::Rollback,
+            Action::Deploy { edition } => forced_op(Wanted::Source(source(*edition))),
+            Action::Rollback => forced_op(Wanted::Previous),
             Action::Visit(visit) => self.market.event(visit, tag),
             other => unreachable!("a client cannot {other:?}"),
         };

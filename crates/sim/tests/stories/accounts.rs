@@ -4,9 +4,9 @@ use crate::world::{World, seeds, world_of};
 use fastrand::Rng;
 use lanternfall_model::deliveries::FailedOp;
 use lanternfall_model::messages::{KeyedPage, feed_id};
-use lanternfall_model::protocol::{Op, Reply, Write};
+use lanternfall_model::protocol::{Op, Reply, Wanted, Write};
 use lanternfall_model::{Code, MS, Name, OPERATOR, Packed, SECOND, format_name, script_object_id};
-use lanternfall_sim::cluster::event_op;
+use lanternfall_sim::cluster::{event_op, forced_op};
 use lanternfall_sim::{Cluster, Setup};
 use serde_json::{Value as Json, json};
 use std::collections::{BTreeMap, BTreeSet};
@@ -58,7 +58,7 @@ impl Office {
     fn deploy(&mut self, name: &str, is_whole: bool) {
         let lack = if is_whole { "" } else { "desk.rare_work = nil" };
         let end = format!("desk.state_version = {} {lack} return desk", self.state_version);
-        self.cluster.deploy(name, &include_str!("accounts.luau").replace("return desk", &end)).unwrap();
+        self.cluster.force_deploy(name, &include_str!("accounts.luau").replace("return desk", &end)).unwrap();
     }
 
     fn ask(&mut self, id: &str, op: Op) -> Result<Reply, Code> {
@@ -135,7 +135,12 @@ impl Office {
                 self.state_version += self.random.u32(..2);
                 self.deploy(script, flag || self.is_gentle);
             }
-            11 => _ = self.ask(&script_object_id(OPERATOR, script), if flag { Op::Delete } else { Op::Rollback }),
+            11 => {
+                _ = self.ask(
+                    &script_object_id(OPERATOR, script),
+                    if flag { Op::Delete } else { forced_op(Wanted::Previous) },
+                )
+            }
             12..16 => _ = self.ask(&desk, Op::Failed(FailedOp::Retry(None))),
             16..22 => {
                 let worst = if self.is_gentle { json!(false) } else { json!("denied") };

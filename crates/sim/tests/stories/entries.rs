@@ -37,7 +37,7 @@ fn repeats_of_a_key_do_not_share_one_entry() {
     let largest = largest_entry(&mut cluster);
     // First they wait for the one that runs, and then they find its outcome.
     for _ in 0..2 {
-        let read = cluster.event(&reader, "read", json!({ "id": shelf, "count": 100, "key": "k" }));
+        let read = cluster.event(&reader, "read", json!({ "id": shelf, "count": 140, "key": "k" }));
         assert_eq!(read.map_err(|error| error.code), Err(Code::Limit), "a handler may be answered only so much");
         cluster.run_for(SECOND);
     }

@@ -4,6 +4,7 @@ use crate::half_done::half_done;
 use crate::world::{World, world};
 use lanternfall_model::{Code, MS, SECOND};
 use lanternfall_sim::Cluster;
+use lanternfall_world::PeerMessage;
 use serde_json::json;
 
 const SOURCE: &str = "
@@ -54,10 +55,13 @@ fn town_with_a_held_bank(stamps: u64) -> Cluster {
 }
 
 #[test]
-fn a_paid_handlers_knock_outlasts_a_line_that_moves_and_no_other() {
+fn a_paid_handlers_knock_outlasts_a_line_for_as_long_as_it_hears_that_it_moves() {
     for way in ["after_a_sleep", "by_a_clerk"] {
-        for (stamps, is_moving) in [(16, true), (1, false)] {
+        for (stamps, is_moving) in [(16, true), (1, true), (16, false)] {
             let mut cluster = town_with_a_held_bank(stamps);
+            if !is_moving {
+                cluster.hold(|it| matches!(it, PeerMessage::KnockQueued { .. }));
+            }
             cluster.begin_event("mall:shop", way, json!(null));
             cluster.run_for(3 * SECOND);
             assert_eq!(half_done(&mut cluster, "mall:shop").is_empty(), is_moving, "{way}");

@@ -33,6 +33,9 @@ local ways: { [string]: (any, string) -> () } = {
     long_audit = function(_, bank)
         world.call(bank, "audit", 1_700, { hold = false })
     end,
+    endless_audit = function(_, bank)
+        world.call(bank, "audit", 600_000, { hold = false })
+    end,
     enlarge = function(_, bank)
         world.call(bank, "enlarge", nil, { hold = false })
     end,

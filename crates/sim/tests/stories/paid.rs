@@ -184,10 +184,9 @@ fn toss_in_a_full_shard(way: &str) {
 fn a_call_times_out_on_time_though_an_earlier_one_waits_in_another_objects_line() {
     let mut cluster = town(Capacities::default());
     make(&mut cluster, "books:stuck", false, 0);
-    cluster.begin_event("books:stuck", "audit", json!(600_000));
     (0..20).for_each(|_| _ = cluster.begin_event(SHOP, "sell", json!({ "way": "audit", "bank": BANK })));
     cluster.run_for(SECOND);
-    cluster.begin_event(HOARD, "sell", json!({ "way": "ponder", "bank": "books:stuck" }));
+    cluster.begin_event(HOARD, "sell", json!({ "way": "endless_audit", "bank": "books:stuck" }));
     cluster.run_for(5 * SECOND);
     assert_eq!(half_done(&mut cluster, HOARD).len(), 1, "it has not timed out");
 }

@@ -15,6 +15,18 @@ local steps: { [string]: (any, any) -> () } = {
     nap = function()
         world.sleep(500)
     end,
+    long_nap = function()
+        world.sleep(60_000)
+    end,
+    keyed_call = function(_, args)
+        world.call(args.desk, "serve", nil, { key = args.player })
+    end,
+    queue = function(_, args)
+        world.call(args.desk, "keep_till")
+    end,
+    be_called_back = function(_, args)
+        world.call(args.desk, "call_back", nil, { hold = false })
+    end,
     strings = function(self)
         local letters = 0
         for tile = 1, 4_000 do
@@ -73,6 +85,40 @@ function booth.hoard(self: any, event: any)
     self.state.served += 1
     steps.map(self, nil)
     world.sleep(event.args)
+end
+
+function booth.use_up_keys(_, event: any): number
+    local used = 0
+    while pcall(steps.keyed_call, nil, { desk = event.args, player = `order{used}` }) do
+        used += 1
+    end
+    return used
+end
+
+function booth.call_back(_, event: any)
+    world.call(event.from, "serve")
+end
+
+function booth.hold_on(self: any)
+    self.state.served += 1
+    world.sleep(8_000, { hold = true })
+end
+
+function booth.keep_till(_, event: any)
+    world.lock("till")
+    world.sleep(if event.args then 45_000 else 1)
+end
+
+function booth.close_books(self: any, event: any)
+    self.state.served += 1
+    for _ = 1, 80 do
+        world.call(event.args, "ponder")
+    end
+    self.state.served = 0
+end
+
+function booth.ponder()
+    world.sleep(100)
 end
 
 function booth.close_day(self: any, event: any)

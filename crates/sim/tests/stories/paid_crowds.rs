@@ -6,9 +6,13 @@ use crate::world::{World, seeds, world_of};
 use fastrand::Rng;
 use lanternfall_client::Call;
 use lanternfall_model::limits::Capacities;
-use lanternfall_model::protocol::{Admin, Create, Op};
-use lanternfall_model::{Code, Items, MAP_OBJECT, MS, Micros, Name, NodeId, Offer, Principal, SECOND, format_name};
-use lanternfall_sim::cluster::{create_op, event_op};
+use lanternfall_model::mending::{CLOSED_FOR_MENDING, Mend};
+use lanternfall_model::protocol::{Admin, Create, Op, Wanted};
+use lanternfall_model::{
+    Code, Items, MAP_OBJECT, MS, Micros, Name, NodeId, OPERATOR, Offer, Principal, SECOND, format_name,
+    script_object_id,
+};
+use lanternfall_sim::cluster::{create_op, event_op, forced_op};
 use lanternfall_sim::{Cluster, Setup};
 use serde_json::json;
 
@@ -191,14 +195,104 @@ fn a_send_that_waits_for_the_end_of_a_suspension_times_out_no_later_write_or_cal
 
 #[test]
 fn a_long_upgrade_times_out_no_paid_caller() {
-    for upgrade in ["world.sleep(5000)", "for _ = 1, 50 do world.sleep(100) world.read('player0') end"] {
+    let holding =
+        "self.state.served += 0; for _ = 1, 50 do world.sleep(100, { hold = true }) world.read('player0') end";
+    for upgrade in ["world.sleep(5000)", holding] {
         let mut fair = Fair::new();
-        fair.admit(1, 2, fair.in_ms(2_000), || vec!["call"]);
-        let end = format!("booth.state_version = 2 function booth._upgrade() {upgrade} end return booth");
+        fair.admit(1, 1, fair.in_ms(2_000), || vec!["call"]);
+        for step in ["call", "write"] {
+            fair.admit(1, 1, fair.in_ms(2_000), || vec![step]);
+        }
+        let end = format!(
+            "booth.state_version = 2 function booth._upgrade(self) if self.state.paid == 0 then {upgrade} end end return booth"
+        );
         fair.cluster.deploy("booth", &SOURCE.replace("return booth", &end)).unwrap();
         fair.await_ends(30 * SECOND);
-        assert_eq!(fair.winners(), 2, "{upgrade}");
+        assert_eq!(fair.winners(), 3, "{upgrade}");
     }
+}
+
+#[test]
+fn a_slow_handler_at_the_target_times_out_no_paid_caller_behind_it() {
+    for (slow, step) in [("close_books", "call"), ("close_books", "write"), ("hold_on", "call"), ("keep_till", "queue")]
+    {
+        let mut fair = Fair::new();
+        let books = fair.make(3, "books");
+        fair.admit(1, 2, fair.in_ms(2_000), || vec![step]);
+        fair.cluster.begin_event(&fair.desk, slow, json!(books));
+        fair.await_ends(120 * SECOND);
+        assert_eq!(fair.winners(), 2, "{step} behind {slow}");
+    }
+}
+
+#[test]
+fn a_suspension_lets_a_call_back_reach_a_paid_handler_that_does_not_hold() {
+    let mut fair = Fair::new();
+    fair.desk = fair.cluster.id_on(2, "forge");
+    fair.cluster.create(&fair.desk, Some("booth"), json!({}), &[]).unwrap();
+    fair.admit(1, 1, fair.in_ms(2_000), || vec!["be_called_back"]);
+    fair.suspend_creator(true);
+    fair.await_ends(10 * SECOND);
+    assert_eq!(fair.winners(), 1);
+}
+
+#[test]
+fn a_paid_caller_waits_while_its_callee_is_being_reverted() {
+    let mut fair = Fair::new();
+    fair.admit(1, 2, fair.in_ms(1_000), || vec!["call"]);
+    for version in [CLOSED_FOR_MENDING.start, 1] {
+        fair.cluster.call(&fair.desk, Mend { state_version: Some(version), ..Mend::default() }.into_op()).unwrap();
+        fair.cluster.run_for(20 * SECOND);
+    }
+    assert_eq!(fair.winners(), 2);
+}
+
+#[test]
+fn sleepers_whose_heaps_would_not_fit_their_shard_wait_for_no_room() {
+    let mut fair = Fair::of(Setup { capacities: Capacities::for_shards_of(16 << 20), ..Setup::new(5, 1) });
+    fair.admit(1, 60, fair.in_ms(2_000), || vec!["map", "long_nap"]);
+    fair.await_ends(70 * SECOND);
+    assert_eq!(fair.winners(), 60);
+}
+
+#[test]
+fn a_shop_whose_calls_keys_are_full_finishes_its_sale_and_refuses_the_next_before_its_payment() {
+    let mut fair =
+        Fair::of(Setup { capacities: Capacities { keys_per_holder: 16, ..Capacities::default() }, ..Setup::new(5, 1) });
+    let shop = fair.make(1, "shop");
+    assert_eq!(fair.cluster.event(&shop, "use_up_keys", json!(fair.desk)).unwrap(), 16);
+    let mut sell = |player: &str| {
+        fair.cluster.create(player, None, json!({}), &[("coins", 1)]).unwrap();
+        fair.visits.push((shop.clone(), player.into()));
+        let args = json!({ "closing": 0, "steps": ["keyed_call"], "desk": fair.desk, "player": player });
+        let offer = Offer::new(Items::of([("coins", 1)]), Items::NONE);
+        fair.cluster.call(&shop, event_op("enter", args, Some(player), Some(offer))).err()
+    };
+    assert_eq!(sell("ada"), None);
+    let refusal = sell("bo").expect("it has taken another payment");
+    assert!(refusal.code == Code::Overloaded && refusal.message.contains("keys"), "{refusal}");
+    assert_eq!(fair.winners(), 1);
+}
+
+#[test]
+fn a_rollback_or_a_deploy_that_would_end_paid_callers_is_refused_unless_it_is_forced() {
+    let (mut cluster, id) = (Fair::new().cluster, script_object_id(OPERATOR, "booth"));
+    let second = SOURCE.replace("return booth", "booth.state_version = 2 function booth._upgrade() end return booth");
+    for (plain, to) in
+        [(Op::Rollback, Wanted::Previous), (Op::Deploy { source: SOURCE.into() }, Wanted::Source(SOURCE.into()))]
+    {
+        cluster.deploy("booth", &second).unwrap();
+        let refusal = cluster.call(&id, plain).unwrap_err();
+        assert!(refusal.code == Code::Conflict && refusal.message.contains("from 2 to 1, and close"), "{refusal}");
+        cluster.call(&id, forced_op(to)).unwrap();
+    }
+
+    let barred = "return { go = function(self) local n = self.state.n; world.sleep(1); self.state.n = n + 1 end }";
+    let id = script_object_id(OPERATOR, "old");
+    cluster.call(&id, Op::RestoreScript { source: barred.into(), is_unversioned: false }).unwrap();
+    cluster.deploy("old", "return {}").unwrap();
+    assert!(cluster.call(&id, Op::Rollback).unwrap_err().message.contains("check of sleeps"));
+    cluster.call(&id, forced_op(Wanted::Previous)).unwrap();
 }
 
 /// One failover at a time leaves every target's shard serving within a call's time, so no handler has a cause to end.

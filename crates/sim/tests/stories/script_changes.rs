@@ -385,7 +385,7 @@ fn code_of_stall(cluster: &mut Cluster) -> Result<serde_json::Value, Code> {
 fn rented_stall_that_becomes_a_shop() -> Cluster {
     let mut cluster = world();
     for (name, label, version) in [("stall", "stall", 1), ("shop", "old shop", 1), ("shop", "shop", 2)] {
-        cluster.deploy(name, &rental(label, version)).unwrap();
+        cluster.force_deploy(name, &rental(label, version)).unwrap();
     }
     cluster.create("r:stall", Some("stall"), json!({}), &[]).unwrap();
     rent_stall(&mut cluster);
@@ -416,7 +416,7 @@ fn is_served_by(cluster: &mut Cluster, label: &str) {
 
 fn deploy_rentals(cluster: &mut Cluster, versions: &[(&str, &str, u32)]) {
     for (name, label, version) in versions {
-        cluster.deploy(name, &rental(label, *version)).unwrap();
+        cluster.force_deploy(name, &rental(label, *version)).unwrap();
         cluster.run_for(SECOND);
     }
 }

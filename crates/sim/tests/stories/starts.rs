@@ -15,7 +15,7 @@ const REGISTRY: &str = "return { note = function(self) assert(self.state.n >= 0,
 
 fn deploy(cluster: &mut Cluster, name: &str, fields: &str) {
     let source = format!("return {{ amount = function(self) return self.state.amount end, {fields} }}");
-    cluster.deploy(name, &source).unwrap();
+    cluster.force_deploy(name, &source).unwrap();
     cluster.run_for(100 * MS);
 }
 

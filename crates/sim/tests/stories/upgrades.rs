@@ -4,9 +4,11 @@ use crate::restore::{back_up, restore, restored};
 use crate::world::{World, world, world_of};
 use fastrand::Rng;
 use lanternfall_model::limits::Capacities;
+use lanternfall_model::protocol::Wanted;
 use lanternfall_model::protocol::{Op, Write};
 use lanternfall_model::{Code, MS, OPERATOR, Packed, SECOND, script_object_id};
 use lanternfall_sim::Cluster;
+use lanternfall_sim::cluster::forced_op;
 use lanternfall_sim::cluster::{Crash, Setup, event_op};
 use lanternfall_world::PeerMessage;
 use serde_json::{Value as Json, json};
@@ -41,7 +43,7 @@ fn deploy(cluster: &mut Cluster, version: u32, in_upgrade: &str) {
             give = function(self, event) world.trade({{ with = event.args, give = {{ gem = 1 }} }}); return note(self) end,
         }}"
     );
-    cluster.deploy("aged", &source).unwrap();
+    cluster.force_deploy("aged", &source).unwrap();
     cluster.run_for(100 * MS);
 }
 
@@ -73,7 +75,7 @@ fn an_upgrade_runs_once_before_the_next_event_and_never_for_a_new_object() {
     );
 
     let roll_back = |cluster: &mut Cluster| {
-        cluster.call(&script_object_id(OPERATOR, "aged"), Op::Rollback).unwrap();
+        cluster.call(&script_object_id(OPERATOR, "aged"), forced_op(Wanted::Previous)).unwrap();
         cluster.run_for(100 * MS);
         cluster.event("hall:new", "go", json!(null)).map_err(|error| error.code)
     };
@@ -296,10 +298,10 @@ fn a_timers_draft_waits_out_an_upgrade_through_a_failover_and_a_restore() {
         )
     };
     let mut cluster = world();
-    cluster.deploy("aged", &source(1)).unwrap();
+    cluster.force_deploy("aged", &source(1)).unwrap();
     create(&mut cluster, ID);
     cluster.event(ID, "later", json!(null)).unwrap();
-    cluster.deploy("aged", &source(2)).unwrap();
+    cluster.force_deploy("aged", &source(2)).unwrap();
     cluster.begin_event(ID, "go", json!(null));
     cluster.run_for(100 * MS);
     cluster.fail_over(ID);
@@ -341,9 +343,9 @@ fn sends_to_a_closed_object_hold_up_no_others_and_keep_their_order() {
             }}"
         )
     };
-    cluster.deploy("aged", &source(2)).unwrap();
+    cluster.force_deploy("aged", &source(2)).unwrap();
     create(&mut cluster, ID);
-    cluster.deploy("aged", &source(1)).unwrap();
+    cluster.force_deploy("aged", &source(1)).unwrap();
     cluster.run_for(100 * MS);
     ["hall:open", "far:sender"].iter().for_each(|id| create(&mut cluster, id));
     for id in [ID, "hall:open"] {
@@ -352,7 +354,7 @@ fn sends_to_a_closed_object_hold_up_no_others_and_keep_their_order() {
     }
     assert_eq!([cluster.field(ID, "trail"), cluster.field("hall:open", "trail")], ["", "12345"]);
     cluster.fail_over(ID);
-    cluster.deploy("aged", &source(2)).unwrap();
+    cluster.force_deploy("aged", &source(2)).unwrap();
     cluster.run_for(SECOND);
     assert_eq!(cluster.field(ID, "trail"), "12345");
 }
@@ -360,7 +362,7 @@ fn sends_to_a_closed_object_hold_up_no_others_and_keep_their_order() {
 #[test]
 fn a_deploy_that_raises_the_version_needs_an_upgrade() {
     let mut cluster = first_version();
-    let error = cluster.deploy("aged", WITHOUT).unwrap_err();
+    let error = cluster.force_deploy("aged", WITHOUT).unwrap_err();
     assert!(error.code == Code::Invalid && error.message.contains("needs an `_upgrade`"), "{error}");
     assert_eq!(go(&mut cluster, ID), "1 ");
 }
@@ -378,7 +380,7 @@ fn newer_code_with_no_upgrade_is_refused_however_it_came() {
             "deleted first" => _ = cluster.call(&script, Op::Delete).unwrap(),
             _ => deploy(&mut cluster, 2, ""),
         }
-        cluster.deploy("aged", WITHOUT).unwrap();
+        cluster.force_deploy("aged", WITHOUT).unwrap();
         cluster.run_for(5 * SECOND);
         let error = cluster.event(ID, "go", json!(null)).unwrap_err();
         assert!(error.code == Code::Conflict && error.message.contains("has no `_upgrade`"), "{way}: {error}");

@@ -243,7 +243,7 @@ pub fn check_request(caller: &Caller, id: &str, op: &Op) -> Result<(), Error> {
         }
         Op::Deploy { source } | Op::RestoreScript { source, .. } => check_source(source),
         Op::Revise(revision) => {
-            revision.replaces.as_deref().filter(|hash| *hash != NO_SCRIPT).map_or(Ok(()), check_hash)?;
+            revision.replaced().filter(|hash| *hash != NO_SCRIPT).map_or(Ok(()), check_hash)?;
             match &revision.to {
                 Wanted::Source(source) => check_source(source),
                 Wanted::Gathered { text, modules } => {

@@ -8,7 +8,7 @@ use crate::backup::frame::HandlerFrame;
 use crate::context::Context;
 use crate::owner::Owner;
 use crate::request::{Caller, Job, access};
-use crate::versions::{CURRENT, check_upgradable, parse_dropped, stored};
+use crate::versions::{CURRENT, check_not_lower, check_upgradable, is_deleted, parse_dropped, stored};
 use lanternfall_model::backup::Backup;
 use lanternfall_model::protocol::{Op, Outcome, Wanted};
 use lanternfall_model::source::DELETED_SOURCE;
@@ -147,16 +147,17 @@ impl Owner {
     ) -> Outcome {
         let restored = if let Op::RestoreScript { source, .. } = &job.op { Some(parse_dropped(source)) } else { None };
         if let Op::Revise(revision) = &job.op {
-            self.check_replaced(&job.object, revision.replaces.as_ref(), &script)?;
+            self.check_replaced(&job.object, revision.replaced(), &script)?;
         }
         if restored.is_none() {
-            self.check_successor(&job.object, &script)?;
+            self.check_successor(&job.object, &script, matches!(&job.op, Op::Revise(it) if it.is_forced()))?;
         }
         self.deploy(&job.object, creator, script, restored, cx)
     }
 
-    fn check_successor(&self, id: &Name, script: &Script) -> Result<(), Error> {
-        let old = self.script_state(id).ok().and_then(|state| stored(&state, CURRENT));
-        old.map_or(Ok(()), |old| check_upgradable(old.state_version(), script))
+    fn check_successor(&self, id: &Name, script: &Script, is_forced: bool) -> Result<(), Error> {
+        let Some(old) = self.script_state(id).ok().and_then(|state| stored(&state, CURRENT)) else { return Ok(()) };
+        check_upgradable(old.state_version(), script)?;
+        if is_forced || is_deleted(script) { Ok(()) } else { check_not_lower(old.state_version(), script) }
     }
 }

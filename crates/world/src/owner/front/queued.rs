@@ -5,12 +5,13 @@
 //! line *moves*, which this shard sees by comparing who waits now with who did at its last report:
 //!
 //! - Someone has had a turn, perhaps the letter itself. A creator's queue always moves, also for a callee that waits there to go on.
-//! - The letter waits for its object's start, which has not failed, or behind sends that a ban has paused.
+//! - The line is held up by a start or another handler that runs, sleeps, or waits for a call whose own clock runs.
+//! - The letter waits behind sends that a ban has paused.
 //! - The line is held up only by a wait for room, or by a call in another line that moves. Such word grows older with each step,
 //!   so no circle of callers can keep it alive.
 
 use crate::context::Context;
-use crate::ledger::Awaited;
+use crate::ledger::{Awaited, Role};
 use crate::owner::Owner;
 use crate::owner::front::lending::WaitingCall;
 use crate::owner::memory::shortage::PATIENCE_MS;
@@ -28,7 +29,7 @@ use crate::{PeerMessage, Queued};
 use lanternfall_model::{MS, Map, Micros, Name, Set};
 use lanternfall_script::Ticket;
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 /// Word goes this often.
 const INTERVAL: Micros = 250 * MS;
@@ -74,10 +75,13 @@ pub struct Reports {
     last_waiters: Waiters,
     /// The handlers that were in their creators' queues, with the calls for which they had been woken.
     last_woken: Set<(u64, Ticket)>,
+    /// Since when each handler at work has had others waiting at its object.
+    in_the_way_since: Map<u64, Micros>,
 }
 
 fn places_kept_by(handler: &Handler) -> impl Iterator<Item = Place> {
-    let gate = (handler.progress.claim.is_some() || handler.has_gate() || handler.start.is_init).then_some(Place::Gate);
+    let has_claim = handler.progress.claim.as_ref().is_some_and(|claim| claim.role != Role::Rests);
+    let gate = (has_claim || handler.has_gate() || handler.start.is_init).then_some(Place::Gate);
     handler.progress.locks.iter().cloned().map(Place::Lock).chain(gate)
 }
 
@@ -143,17 +147,23 @@ impl Owner {
         now: Micros,
     ) -> Map<(Name, Place), Queued> {
         let (mut moved, mut locks) = (Map::<_, Queued>::default(), Vec::new());
-        let mut moving = self.handlers_in_late_queues();
-        moving.extend(self.awaited_starts(waiters, now));
-        if !self.letters.words.take_news() && self.memory.waiting.short.total() == 0 && moving.is_empty() {
-            return moved;
-        }
+        let (late, mut stuck) = (self.handlers_in_late_queues(), self.objects_with_stuck_lines(waiters));
+        let at_work = self.handlers_at_work(&stuck, now);
+        stuck.extend(late.iter().map(|id| self.running.handlers.object_id(*id)));
+        let handlers = match self.letters.words.take_news() || self.memory.waiting.short.total() > 0 {
+            true => Vec::from_iter(self.running.handlers.by_id.values().map(Box::as_ref)),
+            false => stuck.iter().flat_map(|id| self.handlers_of(id)).collect(),
+        };
         let (mut told, mut keepers) = (Vec::new(), Map::default());
-        for handler in self.running.handlers.by_id.values() {
-            if let Some(word) = self.word_to_pass_on(handler).or(moving.contains(&handler.id).then_some(Queued::MOVING))
+        for handler in handlers {
+            if let Some(word) =
+                late.contains(&handler.id).then_some(Queued::MOVING).or_else(|| self.word_to_pass_on(handler))
             {
                 words.push((self.who(&InLine::Handler(handler)), word));
                 told.push((handler, word));
+            } else if at_work.contains(&handler.id) {
+                // Its own caller gets no word, since a callee that is slow in itself is late.
+                told.push((handler, Queued::MOVING));
             }
             if !handler.progress.locks.is_empty() {
                 keepers.insert(self.who(&InLine::Handler(handler)), handler);
@@ -190,20 +200,29 @@ impl Owner {
         earlier.intersection(&self.front.reports.last_woken).map(|(handler, _)| *handler).collect()
     }
 
-    /// The starts that letters wait for, if they sleep, run, or wait for a call whose own clock runs. A start whose call has had
-    /// word passes only that on, so it cannot keep a circle alive. A stranger's start could sleep for weeks, so this has a bound.
-    fn awaited_starts(&self, waiters: &Waiters, now: Micros) -> Vec<u64> {
-        let letters = waiters.keys().filter(|it| matches!(it.who, Who::Letter(..)));
-        let closed = letters.filter(|it| matches!(it.line.1, Place::Parked(_))).map(|it| &it.line.0);
-        let closed = Set::from_iter(closed.filter(|id| self.schedule.queues.is_parked(*id)));
-        let starts = closed.into_iter().filter(|id| self.books.start_timer(id).is_none());
-        let is_moving = |start: &&Handler| {
-            start.obstacle().is_none()
-                && !start.progress.waits.iter().any(|wait| matches!(wait.on, Awaited::Lock(_)))
-                && now < start.timeline.arrived + PATIENCE_MS * MS
+    /// Those at which a clock runs for someone who waits behind other handlers, and did so at the last report or has knocked.
+    fn objects_with_stuck_lines(&self, waiters: &Waiters) -> BTreeSet<Name> {
+        let has_clock = |it: &&Waiter| matches!(it.who, Who::Letter(..)) || matches!(it.line.1, Place::Lock(_));
+        let stuck = waiters.keys().filter(has_clock).filter(|it| self.front.reports.last_waiters.contains_key(*it));
+        stuck.map(|it| &it.line.0).chain(self.objects_with_knocks()).cloned().collect()
+    }
+
+    /// These objects' handlers that run, sleep, or wait for a call. One whose call has had word passes only that on, so it cannot
+    /// keep a circle alive. A stranger's handler could sleep for weeks, so each counts for `PATIENCE_MS` at most.
+    fn handlers_at_work(&mut self, objects: &BTreeSet<Name>, now: Micros) -> Set<u64> {
+        let is_at_work = |handler: &&Handler| {
+            let has_failed = handler.is_stalled()
+                || (handler.start.is_init && self.books.start_timer(&handler.start.event.object).is_some());
+            places_kept_by(handler).next().is_some()
+                && !has_failed
+                && handler.obstacle().is_none()
+                && !handler.progress.waits.iter().any(|wait| matches!(wait.on, Awaited::Lock(_)))
         };
-        let starts = starts.filter_map(|id| self.running.handlers.by_id.get(&self.unfinished_start(id)?));
-        starts.map(Box::as_ref).filter(is_moving).map(|start| start.id).collect()
+        let since = |id: u64| (id, self.front.reports.in_the_way_since.get(&id).copied().unwrap_or(now));
+        let at_work = objects.iter().flat_map(|id| self.handlers_of(id)).filter(is_at_work).map(|it| since(it.id));
+        self.front.reports.in_the_way_since = at_work.collect();
+        let recent = self.front.reports.in_the_way_since.iter().filter(|(_, since)| now < **since + PATIENCE_MS * MS);
+        recent.map(|(id, _)| *id).collect()
     }
 
     /// Whether its letters wait for logged sends, which wait for a ban to be lifted.

@@ -6,7 +6,8 @@
 //! | Memory, and under way | It drops its frame | It goes on in the reserve. If that is full too, the turn waits for room. |
 //! | Memory, and not under way | It is refused, with nothing done | It is refused, with nothing done |
 //!
-//! So only turns that have not ended fill the reserve, and those leave it by themselves.
+//! So only turns that have not ended fill the reserve, and those leave it by themselves. A handler that has had an effect also
+//! drops its frame between turns if its shard has no room for that.
 
 use crate::context::Context;
 use crate::owner::Owner;
@@ -21,7 +22,8 @@ impl Handler {
     /// Call it after the last turn of a piece of its work.
     #[inline]
     pub(super) fn shed_frame_if_short(&mut self, cx: &mut Context) {
-        let is_short = matches!(&self.frame, Frame::Suspended(frame) if frame.shortage().is_some());
+        let is_short = std::mem::take(&mut self.charges.lacks_room_for_heap)
+            || matches!(&self.frame, Frame::Suspended(frame) if frame.shortage().is_some());
         if is_short && matches!(self.blocked, Blocked::Answer) {
             self.drop_frame(cx);
             self.charges.heap = None;

@@ -200,6 +200,10 @@ impl Host for TurnHost<'_> {
         self.progress.had_effect
     }
 
+    fn notes_whole_values(&self) -> bool {
+        crate::previous::notes_whole_values(self.cx.link.format)
+    }
+
     fn has_slept_anew(&self) -> bool {
         self.recall.has_slept_anew
     }

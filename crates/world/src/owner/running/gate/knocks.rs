@@ -214,6 +214,10 @@ impl Owner {
         }
     }
 
+    pub(in crate::owner) fn objects_with_knocks(&self) -> impl Iterator<Item = &Name> {
+        self.gates().by_object.iter().filter(|(_, gate)| !gate.knocks.0.is_empty()).map(|(key, _)| &key.0)
+    }
+
     /// Tells those who knock at this object that its line has moved.
     pub(in crate::owner) fn report_to_knocks(&self, id: &Name, word: Queued, cx: &mut Context) {
         let knocks = self.gate_at(id).into_iter().flat_map(|(_, gate)| gate.knocks.0.values());
