@@ -9,7 +9,8 @@ One page for each design decision: the problem, the options with their numbers, 
 - [Exactly once](exactly-once.md), and [which refusals a key keeps](kept-refusals.md)
 - [Errors' causes](causes-of-errors.md)
 - [Shortages and clocks](shortages-and-clocks.md): no shared limit or queue ends a paid handler
-- [Folders in a format that is no longer written](earlier-formats.md)
+- [Folders in a format that is no longer written](earlier-formats.md), and [format 10](format-10.md)
+- [Mending an object whole](mending-whole.md), and only the one that was read
 - [A quicker first run, and quicker tests](quick-loop.md)
 - [The owner's rooms](rooms.md): why calls pointed up, and why it is still large
 - [Trades](trade-protocol.md): two-phase commit with reserved quantities

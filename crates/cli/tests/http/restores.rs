@@ -196,3 +196,35 @@ fn a_restore_keeps_tokens_and_wards_that_fill_several_requests() {
     let again = Restore::read(std::fs::File::open(file).unwrap()).unwrap().header;
     assert!(again.tokens == header.tokens && again.wards == header.wards);
 }
+
+#[test]
+fn a_restored_handlers_if_version_matches_an_object_that_no_one_has_changed() {
+    const SHOP: &str = "return { begin = function(self) world.send(self.id, 'sell') end, sell = function(self)
+        local view = world.read('bank:book', { fresh = true })
+        world.write('hill:forge', { set = { lit = true } })
+        repeat world.sleep(100, { hold = false }) until world.read('hill:forge', { fresh = true }).state.done
+        local is_written = pcall(world.write, view.id, { set = { sales = 1 }, if_version = view.version })
+        world.write('hill:forge', { set = { is_written = is_written } })
+    end }";
+    let (old, mut new) = (Cluster::start(4), Cluster::start(4));
+    let forge = |cluster: &Cluster, field: &str| {
+        wait_for(field, || cluster.ok(1, "GET", "/v1/objects/hill:forge", "")["state"][field].as_bool())
+    };
+    old.ok(1, "PUT", "/v1/scripts/shop", SHOP);
+    for (id, script) in [("bank:book", None), ("hill:forge", None), ("town:shop", Some("shop"))] {
+        old.ok(1, "PUT", &format!("/v1/objects/{id}"), json!({ "script": script }));
+    }
+    old.ok(1, "POST", "/v1/objects/town:shop/events/begin", "");
+    forge(&old, "lit");
+    let file = old.dir().join("world.jsonl");
+    succeed(command("backup", &old, &file));
+    succeed(command("restore", &new, &file));
+    let finish = |cluster: &Cluster| {
+        cluster.ok(1, "PATCH", "/v1/objects/hill:forge", json!({ "set": { "done": true } }));
+        forge(cluster, "is_written")
+    };
+    assert!(finish(&old));
+    new.file = lanternfall_client::ClusterFile::read(new.path()).unwrap();
+    let is_written = finish(&new);
+    lanternfall_known_bug::known_bug(11505, "no rival", || assert!(is_written, "the write lost to no rival"));
+}
