@@ -259,7 +259,7 @@ pub async fn take(caller: Caller, headers: HeaderMap, body: Body) -> Answer {
     let place = place.transpose().map_err(|full| full.reworded("too many calls are open on this node"))?;
     let tells_starts = headers.contains_key(CLIENT_HEADER);
     let caller =
-        if tells_starts { caller } else { caller.as_client(getrandom::u64().expect("the system has randomness")) };
+        if tells_starts { caller } else { caller.for_client(getrandom::u64().expect("the system has randomness")) };
     let caller = Arc::new(caller.without_body());
     let read = |&(number, text): &(usize, &[u8])| match parse_envelope(text) {
         Ok(line) => Ok(Call::of(&caller, line)),

@@ -110,13 +110,13 @@ impl Caller {
             upload: OnceLock::new(),
         };
         Ok(match headers.get(CLIENT_HEADER) {
-            Some(name) => caller.as_client(xxh3_64(name.as_bytes())),
+            Some(name) => caller.for_client(xxh3_64(name.as_bytes())),
             None => caller,
         })
     }
 
     /// Gives its requests a client's order among all with this number, once the world's format has that.
-    pub fn as_client(self, number: u64) -> Caller {
+    pub fn for_client(self, number: u64) -> Caller {
         let is_spoken = self.client().map().format.orders_gateways_clients();
         Caller { order: if is_spoken { Order::OfClient(number) } else { Order::None }, ..self }
     }
