@@ -152,7 +152,7 @@ function till.sell(self: any, event: any)
     end
     self.state.paid += 1
     world.sleep(event.args.ms or 1_000)
-    world.send(self.id, "thank")
+    world.send(event.args.thanks_to or self.id, "thank")
     ways[event.args.way](self, event.args, string.rep("x", 30_000))
     self.state.done += 1
 end
