@@ -60,6 +60,7 @@ One page for each design decision: the problem, the options with their numbers, 
 - [The engine](script-engine.md), its [budgets](script-budgets.md) and its [order of iteration](iteration-order.md)
 - [Values](values.md), [stores](stores.md), [ranks](ranks.md) and [large inventories](large-inventories.md)
 - [Things and creators' regions](things.md)
+- [Removals, seals, and the goods in a thing](removals.md)
 - [Modules](modules.md), and [listing and deleting scripts](deleting-scripts.md)
 - [Creators' tests](creator-tests.md)
 

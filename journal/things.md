@@ -7,6 +7,8 @@ items but no object, so a chair's maker could take it back, and it lost its colo
 
 ## Placing and packing
 
+[Removals](removals.md) has since replaced the seal that refuses, and closed the way to resist that is named below.
+
 Both are trades that the thing's shard coordinates. The entry with the verdict also makes or deletes the object, so no new effect, message or record is needed, and backups settle them as they settle any trade.
 
 | Question | Chosen | Not chosen |

@@ -663,6 +663,14 @@ Up to 94 they are the bugs of 62b93f0, ranked within their kinds. Those from 100
 | [11007](11007-a-raffle-hangs-the-nodes.md) | A legal handler hung or killed nodes, in the walk of reaches | Fixed |
 | [11008](11008-a-delete-ends-a-bystander.md) | A delete ended other paid handlers than the runaway | Fixed |
 | [11009](11009-a-count-times-out-beside-own-sales.md) | A count timed out beside its own object's sales | Fixed |
+| [11700](11700-a-packing-ends-a-start-half-way.md) | A packing saved half of an `_init` | Fixed |
+| [11701](11701-a-packing-skips-an-upgrade.md) | Packing and placing skipped an `_upgrade` | Fixed |
+| [11702](11702-a-shop-refuses-a-withdrawal.md) | A shop had a withdrawal refused, and took the offer | Fixed |
+| [11703](11703-a-thing-turns-gifts-into-wanted-items.md) | Any creator could fill a thing, and through it its owner | Fixed |
+| [11704](11704-a-busy-maker-keeps-a-packing-out.md) | A busy maker kept a player from taking a thing off | Fixed |
+| [11705](11705-retried-sends-keep-a-removal-out.md) | Sends that were being tried kept a packing or a delete spinning | Fixed |
+| [11706](11706-a-packing-applies-after-its-deadline.md) | A packing applied after its deadline | Fixed |
+| [11707](11707-a-failed-packing-ends-a-paid-handler.md) | A packing that failed had ended a paid handler | Fixed |
 | [10800](10800-a-final-timeout-is-resent-for-ever.md) | The advice for a timeout that its key keeps was to resend it, which looped for ever | Fixed |
 | [10200](10200-a-shift-by-two-to-the-31.md) | A shift by 2^31 bits left its value as it was | Fixed |
 | [11300](11300-a-shared-limit-of-the-engine-ended-paid-handlers.md) | A limit that handlers share in the engine ended paid ones | Fixed |

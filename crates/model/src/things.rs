@@ -3,8 +3,8 @@
 //! Its id is `REGION:SERIAL~AVATAR`, or `AVATAR:worn.SERIAL~AVATAR` if it is worn. No other id has a `~`, so the id alone says
 //! that an object is a thing, whose it is, and which of its items is its own.
 
-use crate::items::{check_item, is_unique};
-use crate::limits::SAVED_BYTES;
+use crate::items::{check_item, creator_of, is_goods, is_unique};
+use crate::limits::{ITEM_KINDS_PER_THING, SAVED_BYTES};
 use crate::presence::check_bare;
 use crate::protocol::Op;
 use crate::{ATTACHMENT_MARK, Code, Error, Items, Name, Packed, Value, check_id, check_name, format_name, region_of};
@@ -13,6 +13,8 @@ use serde::{Deserialize, Serialize};
 pub const OWNER_MARK: char = '~';
 /// The one field of a thing's state that travels with its item, as a property of the same name.
 pub const SAVED: &[u8] = b"saved";
+/// The property that says which `state_version` an item's `saved` has.
+pub const SAVED_VERSION: &str = "saved_version";
 
 /// The request goes to the thing's own id.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -28,12 +30,15 @@ pub struct Placement {
 pub struct Packing {
     /// Gets the items in place of the owner.
     pub to: Option<Name>,
-    /// How often the thing has changed while its items were being handed over.
+    /// How often the packing has had to start again.
     #[serde(skip)]
     pub lost_races: u8,
     /// The thing's handlers have kept packings out for too long, so this one does not wait for them.
     #[serde(skip)]
     pub ends_handlers: bool,
+    /// The receiver has no room for these creators' goods, so those are burned.
+    #[serde(skip)]
+    pub unwanted_creators: Vec<Name>,
 }
 
 /// Every view and every change of state asks, so it compares eight bytes at a time.
@@ -75,6 +80,41 @@ pub fn own_item<'a>(id: &str, items: &'a Items) -> Option<&'a str> {
     let serial = id.split_once(OWNER_MARK)?.0.rsplit([':', '.']).next();
     let uniques = items.iter().filter(|(item, _)| is_unique(item)).filter_map(|(item, _)| str::from_utf8(item).ok());
     uniques.into_iter().find(|item| first_serial(item) == serial)
+}
+
+/// The goods among a thing's items, without its own item.
+pub fn other_goods(id: &str, items: &Items) -> Items {
+    let own = own_item(id, items).map(str::as_bytes);
+    items.keeping(|item, _| is_goods(item) && Some(item) != own)
+}
+
+/// Checks what a thing would hold with new kinds of item. Its owner gets all of that, so a `gift` may bring only its maker's goods.
+pub fn check_contents((id, maker): (&str, &str), next: &Items, gift: Option<&Items>) -> Result<(), Error> {
+    if next.iter().count() > ITEM_KINDS_PER_THING {
+        return Err(Code::Limit.because(format!("a thing may hold {ITEM_KINDS_PER_THING} kinds of item")));
+    }
+    match gift.and_then(|gift| gift.makers().into_iter().find(|creator| *creator != maker)) {
+        Some(other) => {
+            Err(Code::Limit.because(format!("{id} is a thing, and takes {other}'s goods only under an offer")))
+        }
+        None => Ok(()),
+    }
+}
+
+/// The `state_version` of the `saved` in these properties, if they say.
+pub fn saved_version(properties: &Packed) -> Option<u32> {
+    let Value::Number(number) = Value::read(properties.field(SAVED_VERSION.as_bytes())) else { return None };
+    Some(number as u32).filter(|version| *version > 0 && f64::from(*version) == number)
+}
+
+/// The properties that a packing gives its item, unless those are the same. `version` is that of the state, if items may keep it.
+pub fn changed_properties(properties: &Packed, state: &Packed, version: Option<u32>) -> Option<Packed> {
+    let version = version.map_or(saved_version(properties), |it| (!state.field(SAVED).is_empty()).then_some(it));
+    if version == saved_version(properties) {
+        return (properties.field(SAVED) != state.field(SAVED)).then(|| with_saved(properties, state));
+    }
+    let patch = Packed::map([(SAVED_VERSION, version.map_or(Packed::NIL, |it| Packed::number(it.into())))]);
+    Some(with_saved(properties, state).patched(&patch))
 }
 
 /// Checks the field `saved` of a thing's state, or of an item's properties.
@@ -138,6 +178,21 @@ impl Placement {
 impl Packing {
     pub fn request(to: Option<Name>) -> Op {
         Op::Pack(Box::new(Packing { to, ..Packing::default() }))
+    }
+
+    /// Whether its thing must keep still for it. A first try needs no seal, since most things lie idle.
+    pub fn needs_seal(&self) -> bool {
+        self.lost_races > 0 || self.ends_handlers
+    }
+
+    /// Which of the thing's items the receiver gets beside its own item.
+    pub fn contents(&self, id: &str, items: &Items) -> Items {
+        let own = own_item(id, items).map(str::as_bytes);
+        let is_unwanted = |item: &[u8]| {
+            is_goods(item)
+                && self.unwanted_creators.iter().any(|it| **it == *creator_of(&String::from_utf8_lossy(item)))
+        };
+        items.keeping(|item, _| Some(item) != own && !is_unwanted(item))
     }
 
     /// Who gets the thing's items.

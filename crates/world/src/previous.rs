@@ -38,3 +38,8 @@ pub fn notes_whole_values(format: Format) -> bool {
 pub fn lacks_word_of_keys(format: Format) -> bool {
     format <= PREVIOUS
 }
+
+/// A node of format 9 would place an item without upgrading its `saved`, and pack it again with the version that it had before.
+pub fn items_keep_versions(format: Format) -> bool {
+    format > PREVIOUS
+}

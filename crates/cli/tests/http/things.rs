@@ -50,7 +50,7 @@ fn a_chair_is_placed_painted_and_packed_and_goes_with_an_erased_player() {
     );
     assert_eq!(succeed(run(&cluster, &["evict", "plaza", "--creator", "wren", "--to", "bo"]))["evicted"], 0);
     let red = succeed(run(&cluster, &["pack", id]))["item"].take();
-    let properties = json!({ "script": "chair", "saved": { "colour": "red" } });
+    let properties = json!({ "script": "chair", "saved": { "colour": "red" }, "saved_version": 1 });
     assert_eq!(get(&cluster, 2, "ada")["properties"], json!({ red.as_str().unwrap(): properties }));
 
     let pet = json!({ "avatar": "ada", "item": buy_chair(&cluster, "ada") });

@@ -6,7 +6,7 @@ use crate::world::{World, world_of};
 use lanternfall_client::Call;
 use lanternfall_model::presence::Placing;
 use lanternfall_model::protocol::{Op, Reply, Transfer};
-use lanternfall_model::{Code, Items, MS, Name, NodeId, Offer, SECOND, limits};
+use lanternfall_model::{Code, Items, MS, Name, NodeId, Offer, Principal, SECOND, limits};
 use lanternfall_sim::cluster::event_op;
 use lanternfall_sim::{Cluster, Setup};
 use lanternfall_world::PeerMessage;
@@ -29,6 +29,14 @@ const WINDOW: &str = r#"
             return world.all({ try, try })
         end,
         draw_and_trade = function(_, event) math.random(); world.trade(event.args) end,
+        spin = spin,
+        flood = function(self, event) for _ = 1, 300 do world.send(self.id, event.args) end end,
+        churn = function(self) spin(); world.send(self.id, "churn") end,
+        wake = function(self)
+            self.state.woken = (self.state.woken or 0) + 1
+            while true do world.sleep(1); spin() end
+        end,
+        dawdle = function(self) self.state.visits = (self.state.visits or 0) + 1; world.sleep(5000, { hold = true }) end,
         sign = function(self) self.state.is_signed = true end,
         look_twice = function(self, event)
             local offer = world.offer(event.args)
@@ -284,5 +292,48 @@ fn an_offer_does_not_bind_a_later_avatar_of_the_same_name() {
         let request = cluster.submit(0, in_stay);
         cluster.wait(request).unwrap();
         assert_eq!(cluster.count(&cy, "coins"), 30);
+    }
+}
+
+/// Sleepers that wake come before all of a creator's new work, and sends to oneself fill the queue.
+#[test]
+fn a_withdrawal_waits_behind_no_work_of_its_shop() {
+    for flood in ["wake", "churn"] {
+        let (mut cluster, window, ada) = fair();
+        cluster.call(&window, stand(&ada)).unwrap();
+        cluster.event(&window, "flood", json!(flood)).unwrap();
+        cluster.run_for(2 * SECOND);
+        let withdrawal = cluster.submit(0, Call::new(&*window, Op::Withdraw { avatar: ada }).timeout_ms(200));
+        assert_eq!(cluster.wait(withdrawal), Ok(Reply::Count(1)), "{flood}");
+    }
+}
+
+#[test]
+fn a_withdrawal_passes_its_avatars_events_that_its_shop_keeps_waiting() {
+    let (mut cluster, window, ada) = fair();
+    cluster.call(&window, stand(&ada)).unwrap();
+    for _ in 0..3 {
+        cluster.begin(&window, event_op("dawdle", Json::Null, Some(&ada), None));
+        cluster.run_for(20 * MS);
+    }
+    let withdrawal = cluster.submit(0, Call::new(&*window, Op::Withdraw { avatar: ada }).timeout_ms(200));
+    assert_eq!(cluster.wait(withdrawal), Ok(Reply::Count(1)));
+}
+
+#[test]
+fn a_withdrawal_that_passes_its_shops_queue_does_not_pass_its_offer() {
+    for is_of_gateway in [false, true] {
+        let (mut cluster, window, ada) = fair();
+        for _ in 0..5 {
+            cluster.begin_event(&window, "spin", Json::Null);
+        }
+        let [offer, withdrawal] = [stand(&ada), Op::Withdraw { avatar: ada.clone() }].map(|op| {
+            let mut call = Call::new(&*window, op);
+            call.extra.get_or_insert_default().acting_for = is_of_gateway.then(Principal::operator);
+            cluster.submit(0, call)
+        });
+        cluster.wait(offer).unwrap();
+        assert_eq!(cluster.wait(withdrawal), Ok(Reply::Count(1)), "gateway: {is_of_gateway}");
+        assert_eq!(cluster.event(&window, "look", json!(ada)), Ok(Json::Null));
     }
 }

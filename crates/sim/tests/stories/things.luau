@@ -95,6 +95,12 @@ function tricks.wakes(self: Self)
     end
 end
 
+function tricks.trades(self: Self)
+    tricks.saves(self)
+    world.mint("dust", { count = 1 })
+    world.trade({ with = "wren-1:shop", give = { ["wren/dust"] = 1 } })
+end
+
 function chair.tip(_self: Self, event: Event)
     world.mint("dust", { count = 1 })
     world.trade({ with = event.args, give = { ["wren/dust"] = 1 } })

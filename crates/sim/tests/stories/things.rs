@@ -15,50 +15,50 @@ use lanternfall_world::PeerMessage;
 use serde_json::{Value as Json, json};
 use std::collections::BTreeSet;
 
-const SHOP: &str = "wren-1:shop";
+pub const SHOP: &str = "wren-1:shop";
 
-fn furnish(cluster: &mut Cluster) {
+pub fn furnish(cluster: &mut Cluster) {
     cluster.deploy("chair", include_str!("things.luau")).unwrap();
     make_for_wren(cluster, SHOP);
     ["ada", "bo"].iter().for_each(|id| _ = cluster.create(id, None, json!({}), &[("coins", 10)]).unwrap());
 }
 
-fn town() -> Cluster {
+pub fn town() -> Cluster {
     let mut cluster = world();
     furnish(&mut cluster);
     cluster
 }
 
-fn make_for_wren(cluster: &mut Cluster, id: &str) {
+pub fn make_for_wren(cluster: &mut Cluster, id: &str) {
     let create = Create { script: Some("chair".into()), creator: Some("wren".into()), ..Create::default() };
     cluster.call(id, Op::Create(Box::new(create))).unwrap();
 }
 
-fn buy(cluster: &mut Cluster, avatar: &str, properties: Json) -> String {
+pub fn buy(cluster: &mut Cluster, avatar: &str, properties: Json) -> String {
     let sale = cluster.begin(SHOP, event_op("make", properties, Some(avatar), None));
     cluster.wait_for_result(sale).unwrap().as_str().unwrap().into()
 }
 
-fn placing(avatar: &str, item: &str, region: Option<&str>) -> Call {
+pub fn placing(avatar: &str, item: &str, region: Option<&str>) -> Call {
     let (id, op) = Placement::request(avatar, item, region, Packed::NIL).unwrap();
     Call::new(id, op)
 }
 
-fn ask(cluster: &mut Cluster, client: ClientIndex, call: Call) -> Result<Reply, Code> {
+pub fn ask(cluster: &mut Cluster, client: ClientIndex, call: Call) -> Result<Reply, Code> {
     let request = cluster.submit(client, call);
     cluster.wait(request).map_err(|error| error.code)
 }
 
-fn place(cluster: &mut Cluster, avatar: &str, item: &str, region: Option<&str>) -> Result<Name, Code> {
+pub fn place(cluster: &mut Cluster, avatar: &str, item: &str, region: Option<&str>) -> Result<Name, Code> {
     ask(cluster, 0, placing(avatar, item, region)).map(|_| thing_id(avatar, item, region).unwrap())
 }
 
-fn pack(cluster: &mut Cluster, id: &str) -> Result<String, Code> {
+pub fn pack(cluster: &mut Cluster, id: &str) -> Result<String, Code> {
     let packing = cluster.begin(id, Packing::request(None));
     cluster.wait_for_result(packing).map(|item| item.as_str().unwrap().into()).map_err(|error| error.code)
 }
 
-fn raise(cluster: &mut Cluster, id: &str, name: &str, args: Json) -> Result<Json, Code> {
+pub fn raise(cluster: &mut Cluster, id: &str, name: &str, args: Json) -> Result<Json, Code> {
     cluster.event(id, name, args).map_err(|error| error.code)
 }
 
@@ -66,16 +66,16 @@ fn giving(to: &str, item: &str) -> Op {
     Op::Transfer(Box::new(Transfer { to: to.into(), give: Items::of([(item, 1)]), take: Items::NONE }))
 }
 
-fn setting(fields: Json) -> Op {
+pub fn setting(fields: Json) -> Op {
     Op::Write(Write { set: Packed::from_json(&fields), ..Write::default() })
 }
 
-fn client(cluster: &mut Cluster, role: Role, name: &str, pattern: Option<&str>) -> ClientIndex {
+pub fn client(cluster: &mut Cluster, role: Role, name: &str, pattern: Option<&str>) -> ClientIndex {
     let regions = pattern.map_or(Regions::UNSCOPED, |pattern| Regions::of([pattern]).unwrap());
     cluster.add_client(Principal { regions, ..Principal::new(role, name.into()) }, false)
 }
 
-fn suspend_wren(cluster: &mut Cluster, is_banned: bool) {
+pub fn suspend_wren(cluster: &mut Cluster, is_banned: bool) {
     cluster.call(MAP_OBJECT, Op::Admin(Box::new(Admin::Ban { creator: "wren".into(), is_banned }))).unwrap();
     cluster.run_for(SECOND);
 }
@@ -262,7 +262,7 @@ fn resisting(trick: &str) -> (Cluster, Name, Name) {
 
 #[test]
 fn a_thing_that_never_rests_is_packed_by_one_request() {
-    for trick in ["saves", "mints", "gets_gifts", "holds", "spins", "wakes"] {
+    for trick in ["saves", "mints", "gets_gifts", "holds", "spins", "wakes", "trades"] {
         let (mut cluster, avatar, id) = resisting(trick);
         let seen = cluster.get(&id).unwrap();
         let item = pack(&mut cluster, &id).unwrap_or_else(|code| panic!("{trick}: {code:?}"));
@@ -281,24 +281,6 @@ fn handlers_that_hold_a_thing_in_turn_keep_its_packing_out_for_a_minute_at_most(
     cluster.run_for(60 * SECOND);
     let item = pack(&mut cluster, &id).unwrap();
     assert!(json!(cluster.get(&avatar).unwrap())["properties"][&item]["saved"].as_u64() > Some(1));
-}
-
-#[test]
-fn a_thing_runs_on_after_a_packing_that_had_sealed_it_has_failed() {
-    let (mut cluster, avatar, id) = resisting("saves");
-    let packing = cluster.submit(0, Call::new(&*id, Packing::request(None)).timeout_ms(1_000));
-    let is_sealed = |round: u64| {
-        let outcome = cluster.call_as_another(&id, setting(json!({ "saved": 1_000 * round })));
-        outcome.is_err_and(|error| error.code == Code::Refused)
-    };
-    assert!((1..100).any(is_sealed));
-    let [near, far] = [&id, &avatar].map(|id| cluster.owner_of(id).unwrap());
-    cluster.network.cut(&[near], &[far]);
-    assert!(cluster.wait(packing).is_err());
-    cluster.run_for(500 * MS);
-    cluster.call(&id, setting(json!({ "saved": 0 }))).unwrap();
-    cluster.run_for(100 * MS);
-    assert!(cluster.field(&id, "saved").as_u64() > Some(5));
 }
 
 #[test]

@@ -91,6 +91,7 @@ chores![
     punctual(|it| it.next_review_of_readers(), |it, cx| it.review_readers(cx)),
     punctual(|it| it.on_shard_clock(it.running.handlers.gates.next_ms()), |it, cx| it.move_lines(cx)),
     punctual(|it| it.schedule.queues.resting.next(), |it, _| it.schedule.queues.end_rests()),
+    punctual(|it| it.schedule.queues.seals.deadline(), |it, cx| it.end_lines_of_packings(cx.link.now)),
     punctual(|it| it.schedule.lanes.deadline(), |it, cx| it.hurry_lanes(cx)),
     punctual(|it| it.next_try_of_kept_letters(), |it, cx| it.retry_lanes_without_room(cx.link.now)),
     punctual(|it| at_once(it.schedule.queues.must_recount()), |it, cx| it.recount_parked(cx)),
@@ -153,7 +154,7 @@ impl Owner {
         self.remind_senders(cx);
         self.callers.shortcuts.expire(cx.link.now);
         self.regions.expire(cx.link.now);
-        self.trades.seals.expire(self.books.now_ms);
+        self.trades.packings.expire(self.books.now_ms);
         self.expire_keys(cx);
         self.find_applied_versions();
         if self.has_untidy_code(cx) {

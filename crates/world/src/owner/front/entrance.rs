@@ -8,6 +8,10 @@ use lanternfall_model::{Error, Micros, Name, OPERATOR, Principal, format_name};
 
 /// How many cures a full queue takes at a time.
 const CURES: usize = 256;
+/// The same for packings and withdrawals. A creator's own cures leave room for those.
+const WAYS_OUT: usize = 16 * CURES;
+/// Of looking at one queued work, in the engine's units.
+const LOOK_COST: usize = 4;
 
 /// Where a request joins its queue.
 pub enum Entrance {
@@ -64,6 +68,10 @@ impl Owner {
         position: Option<usize>,
         now: Micros,
     ) -> Result<Entrance, Error> {
+        if job.op.is_players_way_out() && position.is_some_and(|it| self.schedule.queues.all[it].cures.len() < WAYS_OUT)
+        {
+            return Ok(Entrance::Front);
+        }
         let load = if let Caller::Client(..) = job.caller { job.op.load() } else { 0 };
         let entrance = match self.take_room(job, position, load, now) {
             Ok(()) => Entrance::Back,
@@ -88,6 +96,25 @@ impl Owner {
         let payer = job.caller.creator().filter(|_| !job.caller.is_exempt());
         job.bulk = self.charge_bulk(payer, &job.object, &job.op)?;
         Ok(())
+    }
+
+    /// A cure passes its creator's work, but neither its client's earlier requests to its object, nor the events of the avatar
+    /// whose offer it withdraws. Gives the first of those from the queue, or else the cure.
+    pub(super) fn first_in_order_with(&mut self, mut job: Job, position: usize) -> Job {
+        let queues = &mut self.schedule.queues;
+        loop {
+            let avatar = if let Op::Withdraw { avatar } = &job.op { Some(avatar) } else { None };
+            let is_ahead = |other: &Job| {
+                let is_own = other.client == job.client;
+                let is_of_avatar = || avatar.is_some() && other.named_avatar() == avatar;
+                other.object == job.object
+                    && (if is_own { other.number < job.number } else { other.arrived <= job.arrived })
+                    && ((is_own && job.is_ordered && other.is_ordered) || is_of_avatar())
+            };
+            queues.charge(LOOK_COST * queues.all[position].works.len());
+            let Some(ahead) = queues.all[position].take_first(is_ahead) else { return job };
+            queues.all[position].cures.push_front(std::mem::replace(&mut job, ahead));
+        }
     }
 
     /// Whether the request may go to the head of a queue that has no room: it is the operator's or the creator's own

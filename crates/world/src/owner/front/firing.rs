@@ -6,6 +6,7 @@ use crate::context::Context;
 use crate::ledger::{Lane, Object, Progress, Start, is_start_timer};
 use crate::owner::Owner;
 use crate::owner::running::turn::Turn;
+use crate::owner::schedule::lines::Line;
 use crate::owner::schedule::queue::Work;
 use crate::request::{Caller, Job};
 use lanternfall_model::Name;
@@ -26,6 +27,12 @@ impl Owner {
             Work::Request(_) => unreachable!("a request is no trigger"),
             Work::Timer { object, .. } | Work::Watch { object, .. } if self.books.is_closing(&object) => None,
             Work::Sweep { region } => self.fire_sensor(region, cx),
+            Work::Timer { ref object, .. } | Work::Watch { ref object, .. } | Work::Retry { ref object, .. }
+                if self.schedule.queues.seals.has(object) =>
+            {
+                self.schedule.queues.park(Line::Seal(object.clone())).push(work);
+                None
+            }
             work if self.schedule.queues.is_serving_banned() && !self.is_start_for_own_call(&work) => {
                 if let Work::Timer { object, name, .. } = &work
                     && is_start_timer(name)
@@ -131,7 +138,8 @@ impl Owner {
         let &Object { life, kind, .. } = self.books.objects.get(id).expect("sensors go with their object");
         let earlier = if change.has_report() { self.earlier_code(id, kind, 0, cx) } else { None };
         let script = earlier.or_else(|| self.loaded_code(kind, cx));
-        let event = self.report_change(change, kind, script.is_some(), cx)?;
+        let may_start = script.is_some() && !self.schedule.queues.seals.has(id);
+        let event = self.report_change(change, kind, may_start, cx)?;
         Some(self.triggered(event, Cast { life, kind, script: script.expect("it has code") }, false))
     }
 

@@ -29,7 +29,7 @@ impl Owner {
                 return self.change_script(job, script, init, cx);
             }
             Op::Scripts(_) | Op::Objects(_) => return self.begin_listing(job, cx),
-            Op::Delete => return self.perform_delete(job, cx),
+            Op::Delete | Op::Pack(_) => return self.advance_removal(job, cx),
             Op::Get { .. } => {
                 let Caller::Client(holder, _) = &job.caller else { unreachable!("scripts read through replicas") };
                 let view = self.books.view(id).for_client(holder, age_ms);
@@ -69,7 +69,6 @@ impl Owner {
             }
             Op::Transfer(_) => return self.begin_transfer(job, cx),
             Op::PlaceThing(_) => return self.place_thing(job, cx),
-            Op::Pack(_) => return self.pack_thing(job, cx),
             Op::Deploy { .. } | Op::RestoreScript { .. } => return self.begin_compile(job, cx),
             Op::Backup(_) => {
                 if self.books.is_restoring {
@@ -168,29 +167,6 @@ impl Owner {
         self.write(id, write, cx)?;
         self.record_supply_for(caller.holder_name(), id, (&credit, &debit), cx);
         Ok(Reply::Version(self.books.objects.get(id).expect("`can_exchange` found it").version))
-    }
-
-    /// A client's delete has no handler in its way.
-    pub(super) fn perform_delete(&mut self, job: Job, cx: &mut Context) {
-        let id = &job.object;
-        if let Err(error) = self.check_removable(id, None, None) {
-            return self.answer(job.origin, Err(error), Some(self.books.revision), cx);
-        }
-        let Some(job) = self.unless_sends_remain(job, cx) else { return };
-        self.delete(&job.object, cx);
-        self.answer_logged(job.origin, Ok(Reply::Version(self.books.revision)), cx);
-    }
-
-    /// If the object has too many sends to return in one step, returns some and queues its removal again.
-    pub(super) fn unless_sends_remain(&mut self, job: Job, cx: &mut Context) -> Option<Job> {
-        let id = &job.object;
-        if !self.has_too_many_sends(id) && !self.has_too_many_failed_sends(id) {
-            return Some(job);
-        }
-        self.return_slice(id, cx);
-        let queue = self.queue_of(id).expect("the request found it");
-        self.schedule.queues.put_back(queue, vec![Work::Request(job)], cx.link.now);
-        None
     }
 
     pub fn handle_compiled(&mut self, number: u64, creator: &Name, script: Result<Script, Error>, cx: &mut Context) {

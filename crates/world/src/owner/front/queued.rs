@@ -118,6 +118,7 @@ impl Owner {
                     Some(&Queued::FOR_ROOM)
                 }
                 Place::Parked(Line::Lane(lane)) if self.is_lane_behind_ban(*lane, object) => Some(&Queued::MOVING),
+                Place::Parked(Line::Seal(_)) => Some(&Queued::MOVING),
                 Place::Parked(_) => moved.get(line).or_else(|| moved.get(&(object.clone(), Place::Gate))),
                 _ => moved.get(line),
             };
@@ -195,7 +196,8 @@ impl Owner {
             self.schedule.queues.awake().flat_map(|queue| {
                 queue.resumes.iter().copied().chain(queue.preempted.map(|handler| (handler, RUN_AGAIN)))
             });
-        let woken = Set::from_iter(of_queues.filter(|(_, ticket)| *ticket != SALE));
+        let woken =
+            Set::from_iter(of_queues.chain(self.schedule.queues.seals.resumes()).filter(|(_, ticket)| *ticket != SALE));
         let earlier = std::mem::replace(&mut self.front.reports.last_woken, woken);
         earlier.intersection(&self.front.reports.last_woken).map(|(handler, _)| *handler).collect()
     }

@@ -8,7 +8,7 @@ use crate::owner::schedule::queue::Work;
 use crate::request::Job;
 use lanternfall_model::items::kind_of;
 use lanternfall_model::protocol::Op;
-use lanternfall_model::things::{SAVED, own_item, owner_of, successor, with_saved};
+use lanternfall_model::things::{own_item, owner_of, successor};
 use lanternfall_model::{Code, Items, Leg, Legs, Name, Packed};
 
 impl Owner {
@@ -45,43 +45,24 @@ impl Owner {
         }
     }
 
-    /// A packing has waited in vain for handlers that are half done. A maker could begin one after another, so they get a minute in all.
-    pub(super) fn insist_on_packing(&mut self, mut job: Job, cx: &mut Context) {
-        if self.trades.seals.spares_handlers(&job.object, self.books.now_ms) {
-            return self.refuse_delete(job, cx);
-        }
-        if let Op::Pack(packing) = &mut job.op {
-            packing.ends_handlers = true;
-        }
-        self.trades.seals.seal(&job.object, self.books.now_ms);
-        self.perform_settled(job, cx.link.now, cx);
-    }
-
-    /// The request has no handler in its way.
+    /// Asks the receiver to take the thing as it is now.
     pub(super) fn pack_thing(&mut self, job: Job, cx: &mut Context) {
-        let Some(job) = self.unless_sends_remain(job, cx) else { return };
-        let (Op::Pack(packing), id) = (&job.op, &job.object) else { unreachable!("`perform` has matched it") };
-        if packing.lost_races > 0 || packing.ends_handlers {
-            self.trades.seals.seal(id, self.books.now_ms);
-        }
-        let object = self.books.objects.get(id).expect("the request found it");
-        let (items, state) = (object.items.clone(), object.state.clone());
+        let (Op::Pack(packing), id) = (&job.op, &job.object) else { unreachable!("the caller has matched it") };
+        let items = self.books.objects.get(id).expect("the request found it").items.clone();
         let Some(old) = own_item(id, &items) else {
             let error = Code::Invalid.because(format!("{id} lacks its own item, so it cannot be packed"));
-            return self.refuse(job, error, self.books.revision, cx);
+            return self.fail_removal(job, error, cx);
         };
         let properties = Packed::from_bytes(items.properties_of(old.as_bytes()).unwrap_or_default());
-        let with = packing.receiver(id).into();
-        if properties.field(SAVED) == state.field(SAVED) {
-            return self.begin_things_trade(job, Leg { with, give: items, take: Items::NONE }.into(), cx);
-        }
         // An item's name settles its properties for ever, so another `saved` needs another name.
-        let kind = String::from_utf8_lossy(kind_of(old.as_bytes()));
-        let new = successor(old, &self.running.name_unique(&kind, &self.books, &mut cx.link));
-        let minted = Items::unique(&new, with_saved(&properties, &state));
-        let give = items.minus(&Items::of([(old, 1)])).plus(&minted);
-        let mut legs = Legs::from(Leg { with, give, take: Items::NONE });
-        legs.minted = Some(minted.into());
+        let minted = self.properties_after_packing(id, &properties, cx).map(|properties| {
+            let kind = String::from_utf8_lossy(kind_of(old.as_bytes()));
+            Items::unique(&successor(old, &self.running.name_unique(&kind, &self.books, &mut cx.link)), properties)
+        });
+        let own = minted.clone().unwrap_or_else(|| Items::unique(old, properties));
+        let give = packing.contents(id, &items).plus(&own);
+        let mut legs = Legs::from(Leg { with: packing.receiver(id).into(), give, take: Items::NONE });
+        legs.minted = minted.map(Into::into);
         self.begin_things_trade(job, legs, cx);
     }
 }

@@ -88,19 +88,13 @@ impl Owner {
         self.perform(job, age_ms, cx);
     }
 
-    pub(super) fn apply_waiting_write(&mut self, mut job: Job, cx: &mut Context) {
-        // A delete has at least half of its time left.
-        if job.op.is_removal() {
-            job.due_ms = None;
-        }
+    pub(super) fn apply_waiting_write(&mut self, job: Job, cx: &mut Context) {
         if self.is_version_in_doubt(&job) {
             self.unbar_lane(&job);
             self.refuse_version_in_doubt(job, cx);
         } else if job.op.is_removal() && self.must_write_wait(&job) {
-            match job.op {
-                Op::Pack(_) => self.insist_on_packing(job, cx),
-                _ => self.refuse_delete(job, cx),
-            }
+            self.unbar_lane(&job);
+            self.stop_waiting_for_handlers(job, cx);
         } else if job.sender().is_some() && self.is_write_kept_out(&job) {
             self.refuse_for_stalled_start(job, cx);
         } else {

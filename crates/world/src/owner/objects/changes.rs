@@ -103,10 +103,6 @@ impl Owner {
     ) -> Result<(), Error> {
         if things::is_thing(id) {
             things::check_saved(state)?;
-            if self.books.objects.get(id).is_some_and(|it| it.state.field(things::SAVED) != state.field(things::SAVED))
-            {
-                self.trades.seals.check(id, self.books.now_ms)?;
-            }
         }
         let new = state.bytes().len();
         if new > SMALL_BYTES {

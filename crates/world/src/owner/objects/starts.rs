@@ -42,7 +42,7 @@ fn timer(name: Name, due_ms: u64) -> Timer {
 
 /// The timer that tries this handler again.
 pub fn timer_for(start: &Start) -> Name {
-    if start.event.name == UPGRADE { UPGRADE_TIMER } else { INIT_TIMER }
+    if start.event.name == UPGRADE && !start.is_upgrade_before_init() { UPGRADE_TIMER } else { INIT_TIMER }
 }
 
 impl Owner {

@@ -87,9 +87,6 @@ impl Host for TurnHost<'_> {
         {
             return Some(answer);
         }
-        if let Err(error) = self.owner.trades.seals.check(&self.start.event.object, self.owner.books.now_ms) {
-            return Some(Err(error));
-        }
         if let Call::Read { query, .. } = &call {
             self.actions.has_looked |= self.actions.outside.note_views(query.ids(), &self.start.event.object);
             self.actions.has_counted |= query.counted().is_some();

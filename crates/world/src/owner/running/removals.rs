@@ -11,7 +11,7 @@ use crate::owner::Owner;
 use crate::owner::running::drafts::Obstacle;
 use crate::owner::running::handlers::Handler;
 use crate::owner::running::turn::{Actions, Turn};
-use lanternfall_model::{Error, Name, Set};
+use lanternfall_model::{Code, Error, Name, Set};
 use lanternfall_script::TurnEnd;
 
 impl Owner {
@@ -60,6 +60,21 @@ impl Owner {
         if self.books.life_of(id) == Some(handler.start.life) {
             self.delete(id, cx);
         }
+    }
+
+    /// Fails the tries of the sends with these numbers, which have had no effect. Says whether there were any.
+    pub(in crate::owner) fn stop_tries(&mut self, id: &Name, sends: Vec<u64>, cx: &mut Context) -> bool {
+        let is_meant =
+            |it: &Handler| it.retry.as_ref().and_then(|retry| retry.number()).is_some_and(|it| sends.contains(&it));
+        let tries = self.handlers_of(id).filter(|it| it.is_kept_for_retry() && !it.leaves_effect() && is_meant(it));
+        let tries = Vec::from_iter(tries.map(|it| it.id));
+        for handler in &tries {
+            self.work_on(*handler, |owner, handler| {
+                handler.drop_frame(cx);
+                owner.end(handler, Err(Code::Refused.because(format!("{id} is being removed"))), cx);
+            });
+        }
+        !tries.is_empty()
     }
 
     /// Those of the object's handlers that only it could wake learn that it is going.

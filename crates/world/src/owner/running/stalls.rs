@@ -91,6 +91,10 @@ impl Owner {
         self.handlers_of(id).find(|handler| handler.start.is_init).map(|handler| handler.id)
     }
 
+    pub(in crate::owner) fn has_half_done_start(&self, id: &Name) -> bool {
+        self.schedule.queues.is_parked(id) && self.handlers_of(id).any(|it| it.start.is_init && it.has_saved_work())
+    }
+
     pub(super) fn must_go_on(&self, handler: &Handler) -> bool {
         handler.may_stall()
             && handler.has_saved_work()

@@ -62,7 +62,7 @@ impl Owner {
         }
         let script = self.books.scripts.get(&start.script).expect("a handler's code is kept");
         self.set_state_version(id, script.state_version(), cx);
-        self.open_object(id, cx);
+        if start.is_upgrade_before_init() { self.plan_init(id, cx) } else { self.open_object(id, cx) }
     }
 
     pub(in crate::owner) fn start_failed(&mut self, id: &Name, name: Name, error: &Error, cx: &mut Context) {

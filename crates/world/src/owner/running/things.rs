@@ -1,16 +1,19 @@
 //! The verdicts that place and pack things. Each is one log entry, with the trade, the creation or deletion, and the outcome.
 //!
-//! A thing goes on running while its owner's shard votes. If it has changed by then, it is sealed (`trading::seals`), and its packing
-//! starts again.
+//! A thing goes on running while its owner's shard votes. If it has changed by then, it is sealed (`schedule::seals`), and its packing
+//! starts again (`front::removals`).
 
 use crate::context::Context;
 use crate::fast_paths::FastPath;
 use crate::owner::Owner;
+use crate::previous;
 use crate::request::Job;
 use lanternfall_model::items::creator_of;
 use lanternfall_model::limits::WORN_THINGS;
 use lanternfall_model::protocol::{Create, Op, Reply};
-use lanternfall_model::things::{Placement, SAVED, check_saved, own_item, script_of, with_saved};
+use lanternfall_model::things::{
+    Placement, changed_properties, check_saved, own_item, saved_version, script_of, with_saved,
+};
 use lanternfall_model::{Code, Error, Items, Legs, Name, Packed, is_of_avatar, region_of};
 
 /// What a packing's verdict records beside its trade.
@@ -45,20 +48,17 @@ impl Owner {
         }
         let (id, origin) = (job.object.clone(), job.origin.clone());
         let outcome = match &job.op {
+            _ if let Err(error) = self.check_deadline(number, cx.link.now) => Err(error),
             Op::PlaceThing(placement) => {
-                self.plan_thing(&id, placement).and_then(|plan| self.commit_placing(number, &id, plan, cx))
+                let version = placement.properties.as_ref().and_then(saved_version);
+                self.plan_thing(&id, placement).and_then(|plan| self.commit_placing(number, &id, plan, version, cx))
             }
-            _ => self.check_packing(number).map(|renaming| self.commit_packing(number, &id, renaming, cx)),
+            _ => self.check_packing(number, cx).map(|renaming| self.commit_packing(number, &id, renaming, cx)),
         };
         match outcome {
             Ok(reply) => self.answer_logged(origin, Ok(reply), cx),
             Err(error) => {
                 let job = self.abort_things_trade(number, cx);
-                // A handler that is half done may still finish, and the packing waits for it in line.
-                match job.op.is_removal() && !self.is_write_kept_out(&job) {
-                    true => self.trades.seals.seal(&id, self.books.now_ms),
-                    false => self.trades.seals.lift(&id),
-                }
                 self.fail_thing(job, error, cx);
             }
         }
@@ -69,6 +69,7 @@ impl Owner {
         number: u64,
         id: &Name,
         (maker, create): (Name, Create),
+        version: Option<u32>,
         cx: &mut Context,
     ) -> Result<Reply, Error> {
         let kind = self.bound_kind(&maker, &self.kind_name(&maker, &create.script), cx);
@@ -76,34 +77,50 @@ impl Owner {
         let kind = kind.ok_or_else(|| Error::conflict_at(id, "has just lost its script, and was not placed"))?;
         cx.link.witness.note_path(FastPath::PlacedThing);
         self.create(id, kind, &create, None, cx);
+        if let Some(version) = version.filter(|_| previous::items_keep_versions(cx.link.format)) {
+            self.place_at_version(id, version, cx);
+        }
         self.commit_trade(number, cx);
         Ok(Reply::Version(self.books.objects.get(id).expect("it has just been made").version))
     }
 
+    /// The properties that the thing's item would have if it were packed now, unless those are the same.
+    pub(in crate::owner) fn properties_after_packing(
+        &self,
+        id: &Name,
+        properties: &Packed,
+        cx: &Context,
+    ) -> Option<Packed> {
+        let version = previous::items_keep_versions(cx.link.format).then(|| self.books.state_version_of(id));
+        changed_properties(properties, &self.books.objects.get(id)?.state, version)
+    }
+
     /// Whether the receiver has been promised all that the thing is now, and no handler is in the way.
-    fn check_packing(&self, number: u64) -> Result<Renaming, Error> {
+    fn check_packing(&self, number: u64, cx: &Context) -> Result<Renaming, Error> {
         let (job, legs): (&Job, &Legs) = self.things_trade(number);
-        let (id, given) = (&job.object, &legs[0].give);
+        let (Op::Pack(packing), id, given) = (&job.op, &job.object, &legs[0].give) else {
+            unreachable!("it is no placing")
+        };
         let has_changed = || Error::conflict_at(id, "has changed");
         let object = self.books.objects.get(id).ok_or_else(|| crate::request::no_such_object(id))?;
         let (old, new) = own_item(id, &object.items).zip(own_item(id, given)).ok_or_else(has_changed)?;
         let properties = Packed::from_bytes(given.properties_of(new.as_bytes()).unwrap_or_default());
-        let (minted, burned) = match old == new {
-            true => (Items::NONE, Items::NONE),
-            false => (Items::unique(new, properties.clone()), object.items.minus(given)),
-        };
-        let is_as_promised = properties.field(SAVED) == object.state.field(SAVED)
-            && object.items.minus(&Items::of([(old, 1)])) == given.minus(&Items::of([(new, 1)]));
-        if !is_as_promised || self.is_write_kept_out(job) || self.has_too_many_sends(id) {
+        let is_as_promised = self.properties_after_packing(id, &properties, cx).is_none()
+            && packing.contents(id, &object.items) == packing.contents(id, given);
+        let has_sends_left = self.has_too_many_sends(id) || self.has_too_many_failed_sends(id);
+        if !is_as_promised || self.has_handler_in_its_way(job) || has_sends_left {
             return Err(has_changed());
         }
+        let minted = if old == new { Items::NONE } else { Items::unique(new, properties) };
+        let burned = object.items.minus(given);
         self.check_removable(id, Some(number), Some((&minted, &burned)))?;
         Ok(Renaming { item: Packed::text(new), minted, burned })
     }
 
     fn commit_packing(&mut self, number: u64, id: &Name, renaming: Renaming, cx: &mut Context) -> Reply {
         self.commit_supply(id, (&renaming.minted, &renaming.burned), Some(number), cx);
-        self.trades.seals.forget(id);
+        self.trades.packings.forget(id);
+        self.lift_seal(id, cx.link.now);
         self.delete(id, cx);
         cx.link.witness.note_path(FastPath::PackedThing);
         Reply::Result { result: renaming.item, version: self.books.revision }

@@ -40,7 +40,7 @@ impl JobFields {
             && (self.op.is_read() || self.op.is_write() || matches!(self.op, Op::Transfer(_)))
     }
 
-    fn places_offer_of(&self, offerer: &Name) -> bool {
+    pub(super) fn places_offer_of(&self, offerer: &Name) -> bool {
         matches!(&self.op, Op::Event { avatar: Some(avatar), offer: Some(offer), .. }
             if avatar == offerer && offer.lasts_ms.is_some())
     }

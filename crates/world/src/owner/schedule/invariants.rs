@@ -32,6 +32,11 @@ impl Queues {
             invariant!(findings, "parked bytes are those of the lines", is_right, "the queue of {creator}");
         }
         let mut resumes = Vec::from_iter(self.all.iter().flat_map(|queue| queue.resumes.iter().copied()));
+        resumes.extend(self.seals.resumes());
+        for line in self.lines.keys() {
+            let Line::Seal(id) = line else { continue };
+            invariant!(findings, "work waits for a seal only while that lasts", self.seals.has(id), "{id}");
+        }
         resumes.sort_unstable();
         Resumes(resumes)
     }

@@ -217,7 +217,12 @@ impl Owner {
             (client, Op::Withdraw { avatar }) => {
                 let [of_client, of_avatar] =
                     [client, Source::Avatar(job.client, avatar)].map(|source| lanes.id(&job.object, source));
-                self.if_barred(of_client, Some(Bar::Clash)).or_else(|| self.if_barred(of_avatar, Some(Bar::Handler)))
+                // The object's creator can keep any other request waiting.
+                let is_offer = |work: &Work| matches!(work, Work::Request(it) if it.places_offer_of(avatar));
+                let has_offer = |lane: &LaneId| {
+                    lanes.has_bar(*lane, Bar::Offer) || self.schedule.queues.parked(*lane).iter().any(is_offer)
+                };
+                [of_client, of_avatar].into_iter().find(has_offer)
             }
             (client, _) => self.if_barred(lanes.id(&job.object, client), None),
         }

@@ -17,6 +17,10 @@ pub enum Line {
     ScriptChange(Name),
     /// At an object, for word from the shard of the avatar that they speak for.
     Speaker(Name, Name),
+    /// For the end of a thing's seal.
+    Seal(Name),
+    /// A thing's packings, for the end of its start.
+    Packing(Name),
 }
 
 impl From<&Name> for Line {

@@ -3,21 +3,22 @@
 //! The entry with the verdict also makes or deletes the object (`running::things`), so exactly one of the two holds the item.
 //! Nothing is logged here before that entry. The verdict is kept and sent as a handler's is.
 
-use crate::Backing;
 use crate::context::Context;
-use crate::fast_paths::FastPath;
 use crate::owner::Owner;
 use crate::owner::trading::live::{Asker, Trade};
 use crate::request::{Caller, Job};
+use crate::{Backing, Prepare};
 use lanternfall_model::items::creator_of;
 use lanternfall_model::presence::Warrant;
 use lanternfall_model::protocol::Op;
-use lanternfall_model::things::own_item;
-use lanternfall_model::{Code, Error, Items, Legs, Name, Packed, Role};
+use lanternfall_model::things::{other_goods, own_item};
+use lanternfall_model::{Code, Error, Items, Legs, Name, Packed, Role, limits};
 use std::sync::Arc;
 
-/// A sealed thing still changes while its earlier trades end. A packing starts again so often for those.
-const LOST_RACES_MAX: u8 = 64;
+/// The vote of a receiver that a packing would flood with this creator's goods.
+fn too_many_goods(creator: &str) -> Error {
+    Code::Limit.because(format!("a packing's receiver has no room for more of {creator}'s goods"))
+}
 
 impl Owner {
     pub(in crate::owner) fn begin_things_trade(&mut self, job: Job, legs: Legs, cx: &mut Context) {
@@ -53,7 +54,7 @@ impl Owner {
     pub(in crate::owner) fn put_off_packing(&mut self, number: u64, cx: &Context) {
         let Trade { own, review_at, .. } = &*self.trades.live[&number];
         let (id, is_reviewed) = (own.id.clone(), review_at.is_some());
-        self.trades.seals.put_off_verdict(&id, number);
+        self.trades.packings.put_off_verdict(&id, number);
         if !is_reviewed {
             self.trades.review_later(number, cx.link.now);
         }
@@ -62,7 +63,7 @@ impl Owner {
     /// The trade of the packing that has waited for that.
     #[inline]
     pub(in crate::owner) fn take_agreed_packing(&mut self, id: &Name) -> Option<u64> {
-        self.trades.seals.take_agreed(id).filter(|number| self.trades.live.get(number).is_some())
+        self.trades.packings.take_agreed(id).filter(|number| self.trades.live.get(number).is_some())
     }
 
     /// Gives back the trade's request.
@@ -82,19 +83,41 @@ impl Owner {
         self.schedule.queues.push_request(queue, job, cx.link.now);
     }
 
-    /// The request's trade has been aborted. A packing starts again if only a change of its thing was in the way.
-    pub(in crate::owner) fn fail_thing(&mut self, mut job: Job, mut error: Error, cx: &mut Context) {
-        if let (Code::Conflict | Code::Insufficient, Some(queue)) = (error.code, self.queue_of(&job.object))
-            && let Op::Pack(packing) = &mut job.op
-        {
-            packing.lost_races += 1;
-            if packing.lost_races <= LOST_RACES_MAX {
-                cx.link.witness.note_path(FastPath::PackingAgain);
-                return self.schedule.queues.push_request(queue, job, cx.link.now);
-            }
-            error = Error::conflict_at(&job.object, "is part of trades that have not ended; try again");
+    /// The request's trade has been aborted. A packing starts again if only its thing's changes or goods were in the way.
+    pub(in crate::owner) fn fail_thing(&mut self, mut job: Job, error: Error, cx: &mut Context) {
+        let id = job.object.clone();
+        let Op::Pack(packing) = &mut job.op else {
+            return self.answer(job.origin, Err(error), Some(self.books.revision), cx);
+        };
+        let Some(thing) = self.books.objects.get(&id) else { return self.fail_removal(job, error, cx) };
+        let goods = other_goods(&id, &thing.items);
+        if let Some(creator) = goods.makers().into_iter().find(|creator| too_many_goods(creator) == error) {
+            packing.unwanted_creators.push(creator.into());
+        } else if !matches!(error.code, Code::Conflict | Code::Insufficient) {
+            return self.fail_removal(job, error, cx);
         }
-        self.trades.seals.lift(&job.object);
-        self.answer(job.origin, Err(error), Some(self.books.revision), cx);
+        self.pack_again(job, cx);
+    }
+
+    /// A thing's script decides what the thing holds. So goods that it brings along must not take the room that its receiver
+    /// keeps for purchases, if that has more of their creator's kinds than gifts could bring. Nor may they overflow a count.
+    #[inline]
+    pub(super) fn check_packed_goods(
+        &self,
+        Prepare { coordinator, participant: id, credit, .. }: &Prepare,
+    ) -> Result<(), Error> {
+        if !credit.may_have_unique() || own_item(coordinator, credit).is_none() {
+            return Ok(());
+        }
+        let goods = other_goods(coordinator, credit);
+        let Some(receiver) = self.books.objects.get(id).filter(|_| !goods.is_empty()) else { return Ok(()) };
+        let had = self.books.holds_on(id).iter().fold(receiver.items.clone(), |all, hold| all.plus(&hold.credit));
+        if let Some((item, _)) = goods.iter().find(|(item, count)| had.count(item) + count >= limits::COUNT_END) {
+            return Err(too_many_goods(creator_of(&String::from_utf8_lossy(item))));
+        }
+        let next = had.plus(credit);
+        let makers = if next.check_room(id, 0, false).is_ok() { Vec::new() } else { goods.makers_of_new_goods(&had) };
+        let flooder = makers.into_iter().find(|creator| next.kinds_by(creator) > limits::CREATORS_KINDS_BY_GIFT);
+        flooder.map_or(Ok(()), |creator| Err(too_many_goods(creator)))
     }
 }

@@ -36,7 +36,7 @@ impl Asker<'_> {
 
 fn passes_start(op: &Op) -> PassesStart {
     match op {
-        Op::Delete | Op::Pack(_) => PassesStart::Always,
+        Op::Delete => PassesStart::IfBroken,
         Op::Write(write) if !write.add.has_fields() => PassesStart::IfBroken,
         _ if op.supply().is_some_and(|supply| !supply.write.add.has_fields()) => PassesStart::IfBroken,
         _ => PassesStart::Never,
@@ -105,15 +105,12 @@ impl Owner {
         refused_ms.is_some_and(|ms| ms + SPARED_MS <= self.books.now_ms)
     }
 
-    pub(in crate::owner) fn refuse_delete(&mut self, job: Job, cx: &mut Context) {
-        let ((key, _), now_ms) = (self.gate_at(&job.object).expect("a handler is in its way"), self.books.now_ms);
+    /// The handlers that are at the object's gate now have turned a removal down.
+    pub(in crate::owner) fn note_refused_removal(&mut self, id: &Name) {
+        let (Some((key, _)), now_ms) = (self.gate_at(id), self.books.now_ms) else { return };
         let Gate { holders, ranks, .. } = self.gates_mut().open(key);
         holders.note_refused_delete(now_ms);
         ranks.note_refused_delete(now_ms);
-        let advice = "try again, and after a minute a delete will end the same one";
-        let error = Error::conflict_at(&job.object, &format!("has a handler that is half done; {advice}"));
-        self.unbar_lane(&job);
-        self.refuse(job, error, self.books.revision, cx);
     }
 
     pub(in crate::owner) fn refuse_for_stalled_start(&mut self, job: Job, cx: &mut Context) {
@@ -123,12 +120,14 @@ impl Owner {
         self.refuse(job, error, self.books.revision, cx);
     }
 
-    pub(in crate::owner) fn put_off_write(&mut self, mut job: Job, cx: &mut Context) {
-        if let (Op::Delete | Op::Pack(_), Some(due_ms)) = (&job.op, &mut job.due_ms) {
-            *due_ms -= due_ms.saturating_sub(self.books.now_ms) / 2;
+    pub(in crate::owner) fn put_off_write(&mut self, job: Job, cx: &mut Context) {
+        if job.op.is_removal() {
+            self.lift_seal(&job.object, cx.link.now);
         }
         let (key, gate) = self.gate_at(&job.object).expect("it has found a holder or a sharer");
-        if gate.line.writes >= self.books.capacities.parked_per_object {
+        // A creator's writes must leave room for a packing.
+        let most = self.books.capacities.parked_per_object * if let Op::Pack(_) = job.op { 2 } else { 1 };
+        if gate.line.writes >= most {
             return self.refuse_for_load(job, "too many writes wait for a handler of this object", cx);
         }
         if matches!(job.caller, Caller::Script { .. }) {
@@ -153,8 +152,10 @@ impl Owner {
             let least_ms = if self.books.start_timer(&job.object).is_some() { 0 } else { STALL_CHECK_MS };
             return Some(self.books.now_ms + patience_ms.saturating_sub((now - job.arrived) / MS).max(least_ms));
         }
-        let resent_ms = if job.op.is_removal() { 0 } else { self.callers.keys.awaited_until(&job.origin) };
-        job.due_ms.map(|due_ms| due_ms.max(resent_ms))
+        if job.op.is_removal() {
+            return self.end_of_patience_ms(job, now);
+        }
+        job.due_ms.map(|due_ms| due_ms.max(self.callers.keys.awaited_until(&job.origin)))
     }
 
     /// A plain write is about to apply. If it is a call back, its fields join its caller's footprint.

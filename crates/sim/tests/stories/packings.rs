@@ -1,0 +1,302 @@
+//! A packing keeps all that it should, ends nothing unless it happens, and cannot be kept out.
+
+use crate::things::{SHOP, ask, buy, client, furnish, make_for_wren, pack, place, raise, setting, suspend_wren, town};
+use crate::world::{World, world_of};
+use lanternfall_client::Call;
+use lanternfall_model::deliveries::FailedOp;
+use lanternfall_model::limits::COUNT_END;
+use lanternfall_model::protocol::{Create, Key, Op, Reply, Transfer};
+use lanternfall_model::things::Packing;
+use lanternfall_model::{Code, Items, MS, Name, Offer, Role, SECOND, format_name, script_object_id};
+use lanternfall_sim::cluster::{Fate, event_op};
+use lanternfall_sim::{Cluster, Setup};
+use lanternfall_world::{PeerMessage, Vote};
+use serde_json::{Value as Json, json};
+
+/// Ada is on another node than her thing, which has this script.
+fn placed(source: &str, saved: Json) -> (Cluster, Name, Name) {
+    let mut cluster = town();
+    cluster.deploy("own", source).unwrap();
+    let (ada, region) = (cluster.object_on(3, "far", &[("coins", 100)]), cluster.id_on(1, "plot"));
+    let properties =
+        if saved.is_null() { json!({ "script": "own" }) } else { json!({ "script": "own", "saved": saved }) };
+    let item = buy(&mut cluster, &ada, properties);
+    let id = place(&mut cluster, &ada, &item, Some(&region)).unwrap();
+    (cluster, ada, id)
+}
+
+fn saved_in(cluster: &mut Cluster, avatar: &str, item: &str) -> Json {
+    json!(cluster.get(avatar).unwrap())["properties"][item]["saved"].clone()
+}
+
+fn slow_init(wait: &str) -> String {
+    format!(r#"return {{ _init = function(self) self.state.saved = "half"; {wait}; self.state.saved = "whole" end }}"#)
+}
+
+#[test]
+fn a_packing_waits_for_a_start_that_is_half_done() {
+    for wait in ["world.sleep(300, { hold = true })", "world.sleep(300, { hold = false })"] {
+        let (mut cluster, ada, id) = placed(&slow_init(wait), json!("new"));
+        cluster.run_for(50 * MS);
+        let item = pack(&mut cluster, &id).unwrap();
+        assert_eq!(saved_in(&mut cluster, &ada, &item), "whole", "{wait}");
+    }
+}
+
+#[test]
+fn a_start_keeps_a_packing_out_for_a_minute_at_most() {
+    for wait in
+        ["world.sleep(1e8, { hold = true })", "world.sleep(1e8, { hold = false })", "world.sleep(1); error('no')"]
+    {
+        let (mut cluster, ada, id) = placed(&slow_init(wait), json!("new"));
+        cluster.run_for(50 * MS);
+        assert_eq!(pack(&mut cluster, &id), Err(Code::Conflict), "{wait}");
+        cluster.run_for(60 * SECOND);
+        let item = pack(&mut cluster, &id).unwrap();
+        assert_eq!(saved_in(&mut cluster, &ada, &item), "half", "{wait}");
+    }
+}
+
+#[test]
+fn a_delete_waits_for_a_healthy_start() {
+    let cluster = &mut town();
+    let source = r#"return { _init = function()
+        world.write("ada", { add = { steps = 1 } })
+        world.sleep(300, { hold = true })
+        world.write("ada", { add = { steps = 1 } })
+    end }"#;
+    cluster.deploy("slow", source).unwrap();
+    cluster.create("plaza:slow", Some("slow"), json!({}), &[]).unwrap();
+    cluster.run_for(50 * MS);
+    cluster.call("plaza:slow", Op::Delete).unwrap();
+    cluster.run_for(SECOND);
+    assert_eq!(cluster.field("ada", "steps"), 2);
+}
+
+const GRAMS: &str = r#"return {
+    _init = function(self) self.state.seen = self.state.saved end,
+    weigh = function(self) return { self.state.saved, self.state.seen } end,
+}"#;
+
+fn kilos(upgrade: &str) -> String {
+    let upgrade =
+        format!("return {{ state_version = 2, _upgrade = function(self) self.state.saved /= 1000; {upgrade} end,");
+    GRAMS.replace("return {\n", &upgrade)
+}
+
+fn place_again(cluster: &mut Cluster, avatar: &str, item: &str) -> Name {
+    place(cluster, avatar, item, Some("plaza")).unwrap()
+}
+
+#[test]
+fn what_an_item_has_saved_is_upgraded_once_and_before_init() {
+    for (is_packed_first, fails_over) in [(false, false), (true, false), (true, true)] {
+        let (mut cluster, ada, id) = placed(GRAMS, json!(5_000));
+        cluster.run_for(SECOND);
+        let early = is_packed_first.then(|| pack(&mut cluster, &id).unwrap());
+        cluster.deploy("own", &kilos("world.sleep(300)")).unwrap();
+        cluster.run_for(SECOND);
+        let mut item = early.unwrap_or_else(|| pack(&mut cluster, &id).unwrap());
+        for _ in 0..2 {
+            let id = place_again(&mut cluster, &ada, &item);
+            cluster.run_for(100 * MS);
+            if fails_over {
+                cluster.fail_over(&id);
+            }
+            assert_eq!(
+                raise(&mut cluster, &id, "weigh", Json::Null),
+                Ok(json!([5, 5])),
+                "{is_packed_first} {fails_over}"
+            );
+            item = pack(&mut cluster, &id).unwrap();
+        }
+    }
+}
+
+#[test]
+fn a_placed_item_whose_upgrade_fails_runs_init_once_that_is_mended() {
+    for failure in ["error('no')", "world.sleep(1); error('no')"] {
+        let (mut cluster, ada, id) = placed(GRAMS, json!(5_000));
+        let item = pack(&mut cluster, &id).unwrap();
+        cluster.deploy("own", &kilos(failure)).unwrap();
+        let id = place_again(&mut cluster, &ada, &item);
+        assert_eq!(raise(&mut cluster, &id, "weigh", Json::Null), Err(Code::ScriptError));
+        cluster.deploy("own", &kilos(&failure.replace("error('no')", ""))).unwrap();
+        cluster.run_for(3 * SECOND);
+        assert_eq!(raise(&mut cluster, &id, "weigh", Json::Null), Ok(json!([5, 5])), "{failure}");
+    }
+}
+
+#[test]
+fn old_code_never_runs_on_what_newer_code_has_saved() {
+    let (mut cluster, ada, id) = placed(GRAMS, json!(5_000));
+    cluster.run_for(SECOND);
+    cluster.deploy("own", &kilos("")).unwrap();
+    cluster.run_for(SECOND);
+    assert_eq!(raise(&mut cluster, &id, "weigh", Json::Null).unwrap()[0], 5);
+    let item = pack(&mut cluster, &id).unwrap();
+    cluster.call(&script_object_id("operator", "own"), Op::Rollback).unwrap();
+    let id = place_again(&mut cluster, &ada, &item);
+    assert_eq!(raise(&mut cluster, &id, "weigh", Json::Null), Err(Code::Conflict));
+    assert_eq!(pack(&mut cluster, &id), Ok(item.clone()));
+    cluster.deploy("own", &kilos("")).unwrap();
+    let id = place_again(&mut cluster, &ada, &item);
+    assert_eq!(raise(&mut cluster, &id, "weigh", Json::Null), Ok(json!([5, 5])));
+}
+
+#[test]
+fn a_game_server_packs_a_thing_whose_maker_has_flooded_her_queue() {
+    let source = r#"return {
+        _init = function() for id = 1, 500 do world.every(10, "work", nil, { id = id }) end end,
+        work = function(self) for _ = 1, 400000 do end; self.state.saved = (self.state.saved or 0) + 1 end,
+    }"#;
+    let cluster = &mut world_of(Setup { step_gap: 20 * MS, ..Setup::new(5, 1) });
+    furnish(cluster);
+    cluster.deploy("own", source).unwrap();
+    let item = buy(cluster, "ada", json!({ "script": "own" }));
+    let id = place_again(cluster, "ada", &item);
+    cluster.run_for(2 * SECOND);
+    let game = client(cluster, Role::Game, "north", None);
+    assert_eq!(ask(cluster, game, Call::new(&*id, Op::Get { items: false })), Err(Code::Overloaded));
+    ask(cluster, game, Call::new(&*id, Packing::request(None))).unwrap();
+    assert_eq!(cluster.get("ada").unwrap().items.kinds_by("wren"), 1);
+}
+
+const OVEN: &str = r#"return {
+    _init = function() world.every(10, "burn") end,
+    burn = function(self) self.state.saved = (self.state.saved or 0) + 1 end,
+    bake = function(_, event)
+        world.trade({ with = event.avatar, take = { coins = 10 } })
+        world.sleep(500)
+        world.trade({ with = event.avatar, give = { [world.mint("bread", { count = 1 })] = 1 } })
+    end,
+}"#;
+
+#[test]
+fn a_packing_that_fails_has_refused_nothing_and_ended_no_handler() {
+    let (mut cluster, ada, id) = placed(OVEN, Json::Null);
+    let (bo, offer) =
+        (cluster.object_on(2, "near", &[("coins", 10)]), Offer::new(Items::of([("coins", 10)]), Items::NONE));
+    let other = client(&mut cluster, Role::Operator, "other", None);
+    let sale =
+        cluster.submit(other, Call::new(&*id, event_op("bake", Json::Null, Some(&bo), Some(offer))).timeout_ms(9_000));
+    cluster.run_for(100 * MS);
+    // The first try loses its race, and the second is never heard.
+    cluster.network.slow(&[1], &[3], 40 * MS);
+    let mut first = None;
+    cluster.steer(move |message| match message {
+        PeerMessage::Prepare(it) if it.participant == ada && *first.get_or_insert(it.trade) != it.trade => Fate::Drop,
+        _ => Fate::Pass,
+    });
+    let packing = cluster.submit(0, Call::new(&*id, Packing::request(None)).timeout_ms(4_000));
+    cluster.run_for(300 * MS);
+    let gift = Transfer { to: id.clone(), give: Items::of([("coins", 1)]), take: Items::NONE };
+    let calls = [Call::new(&*id, setting(json!({ "saved": 1_000 }))), Call::new("ada", Op::Transfer(Box::new(gift)))];
+    let changes = calls.map(|call| cluster.submit(other, call));
+    cluster.run_for(100 * MS);
+    assert_eq!(changes.map(|it| cluster.outcome(it).is_some_and(Result::is_ok)), [false; 2], "the thing is sealed");
+    for request in changes.into_iter().chain([sale]) {
+        cluster.wait(request).unwrap();
+    }
+    assert!(cluster.wait(packing).is_err());
+    assert_eq!((cluster.count(&bo, "wren/bread"), cluster.count(&id, "coins")), (1, 11));
+    assert!(cluster.field(&id, "saved").as_u64() > Some(1_005));
+}
+
+#[test]
+fn a_packing_that_has_waited_for_a_handler_keeps_its_deadline() {
+    for key in [None, Some(Key::Caller("once".into()))] {
+        let source = "return { wave = function(self) self.state.waves = 1; world.sleep(1700, { hold = true }) end }";
+        let (mut cluster, _, id) = placed(source, Json::Null);
+        let other = client(&mut cluster, Role::Operator, "other", None);
+        cluster.submit(other, Call::new(&*id, event_op("wave", Json::Null, None, None)));
+        cluster.run_for(50 * MS);
+        cluster.hold(|message| matches!(message, PeerMessage::Vote { vote: Vote::Yes { .. }, .. }));
+        let call = Call::new(&*id, Packing::request(None)).timeout_ms(4_000);
+        let packing = cluster.submit(0, key.into_iter().fold(call, Call::key));
+        cluster.run_for(4_010 * MS);
+        cluster.let_go();
+        assert!(cluster.wait(packing).is_err() && cluster.get(&id).is_ok());
+    }
+}
+
+/// Its first tries fail. The later ones read for good.
+const SHED: &str = r#"return {
+    post = function(_, event) world.send(event.args, "parcel", string.rep("x", 60000)) end,
+    parcel = function(self)
+        while self.state.far do world.read(self.state.far, { fresh = true }) end
+        error({ code = "refused", message = "not now" })
+    end,
+}"#;
+
+#[test]
+fn sends_that_are_being_tried_keep_no_removal_out_and_each_goes_back_once() {
+    for op in [Packing::request(None), Op::Delete] {
+        let (mut cluster, ada, mut id) = placed(SHED, Json::Null);
+        let make = |cluster: &mut Cluster, id: Name| {
+            let create = Create { script: Some("own".into()), creator: Some("wren".into()), ..Create::default() };
+            cluster.call(&id, Op::Create(Box::new(create))).map(|_| id).unwrap()
+        };
+        if let Op::Delete = op {
+            id = format_name!("{}:shed", cluster.id_on(1, "lot"));
+            make(&mut cluster, id.clone());
+        }
+        let senders = Vec::from_iter((0..8).map(|number| make(&mut cluster, format_name!("wren-1:post{number}"))));
+        senders.iter().for_each(|sender| _ = cluster.event(sender, "post", json!(id)).unwrap());
+        cluster.network.slow(&[1], &[3], 10 * MS);
+        cluster.call(&id, setting(json!({ "far": ada }))).unwrap();
+        cluster.run_for(SECOND);
+        suspend_wren(&mut cluster, true);
+        cluster.call(&id, op).unwrap();
+        suspend_wren(&mut cluster, false);
+        for sender in senders {
+            let Ok(Reply::Failed(list)) = cluster.call(&sender, Op::Failed(FailedOp::List)) else { panic!("no list") };
+            assert_eq!(list.failed.len(), 1, "{sender}");
+        }
+    }
+}
+
+const JUNK: &str = r#"return {
+    give = function(_, event)
+        local count = event.args.count
+        world.trade({ with = event.args.to, give = { [world.mint("dust", { count = count })] = count } })
+    end,
+    hoard = function()
+        for _ = 1, 98 do world.mint("junk", { properties = { text = string.rep("x", 1000) } }) end
+    end,
+}"#;
+
+#[test]
+fn a_thing_takes_no_gift_of_a_strangers_goods() {
+    let (mut cluster, _, id) = placed(JUNK, Json::Null);
+    let create = Create { script: Some("own".into()), creator: Some("rook".into()), ..Create::default() };
+    cluster.call("rook-1:junk", Op::Create(Box::new(create))).unwrap();
+    let mut give = |to: &str| raise(&mut cluster, "rook-1:junk", "give", json!({ "to": to, "count": 1 }));
+    assert_eq!([give(&id), give("ada")], [Err(Code::Limit), Ok(Json::Null)]);
+    raise(&mut cluster, SHOP, "tip", json!(id)).unwrap();
+}
+
+#[test]
+fn a_things_goods_cannot_take_the_room_that_its_owner_keeps_for_purchases() {
+    let (mut cluster, ada, mut id) = placed(JUNK, Json::Null);
+    let mut kinds = Vec::new();
+    for _ in 0..9 {
+        raise(&mut cluster, &id, "hoard", Json::Null).unwrap();
+        let tip = Transfer { to: id.clone(), give: Items::of([("coins", 1)]), take: Items::NONE };
+        cluster.call("bo", Op::Transfer(Box::new(tip))).unwrap();
+        let item = pack(&mut cluster, &id).unwrap();
+        id = place_again(&mut cluster, &ada, &item);
+        kinds.push(cluster.get(&ada).unwrap().items.kinds_by("wren"));
+    }
+    assert_eq!((kinds, cluster.count(&ada, "coins")), (vec![98, 196, 294, 392, 490, 490, 490, 490, 490], 109));
+}
+
+#[test]
+fn a_count_that_would_overflow_keeps_no_thing_from_being_packed() {
+    let (mut cluster, ada, id) = placed(JUNK, Json::Null);
+    make_for_wren(&mut cluster, "wren-1:other");
+    raise(&mut cluster, &id, "give", json!({ "to": ada, "count": COUNT_END - 1 })).unwrap();
+    raise(&mut cluster, "wren-1:other", "tip", json!(id)).unwrap();
+    let item = pack(&mut cluster, &id).unwrap();
+    assert_eq!([cluster.count(&ada, &item), cluster.count(&ada, "wren/dust")], [1, COUNT_END - 1]);
+}

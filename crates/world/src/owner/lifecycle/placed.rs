@@ -1,0 +1,55 @@
+//! A thing's item keeps the `state_version` of its `saved`. If the script has another by the time that the item is placed, the
+//! thing runs `_upgrade` first and then `_init`.
+//!
+//! Both run from the timer of `_init`, so that this is still owed after a failure or a failover.
+
+use crate::context::Context;
+use crate::ledger::{INIT_TIMER, Start};
+use crate::owner::Owner;
+use crate::previous;
+use crate::versions::{UPGRADE, check_fit};
+use lanternfall_model::things::{own_item, saved_version};
+use lanternfall_model::{Name, Packed};
+use lanternfall_script::Script;
+
+/// Marks the arguments of such an `_upgrade`.
+const PLACED: &str = "placed";
+
+impl Start {
+    pub fn is_upgrade_before_init(&self) -> bool {
+        self.is_init && self.event.name == UPGRADE && !self.event.args.field(PLACED.as_bytes()).is_empty()
+    }
+}
+
+impl Owner {
+    /// The thing has just been made from an item whose `saved` has this version.
+    pub(in crate::owner) fn place_at_version(&mut self, id: &Name, version: u32, cx: &Context) {
+        let is_other = self.books.state_version_of(id) != version;
+        self.set_state_version(id, version, cx);
+        if is_other && self.books.start_timer(id).is_none() {
+            self.plan_init(id, cx);
+        }
+    }
+
+    /// For an object whose `_init` is due.
+    pub(super) fn must_upgrade_first(&self, id: &Name, script: &Script, cx: &Context) -> bool {
+        let version_in_item = || {
+            let items = &self.books.objects.get(id)?.items;
+            saved_version(&Packed::from_bytes(items.properties_of(own_item(id, items)?.as_bytes())?))
+        };
+        self.books.state_version_of(id) != script.state_version()
+            && previous::items_keep_versions(cx.link.format)
+            && version_in_item().is_some()
+    }
+
+    /// Returns the arguments for `_upgrade`, unless the script cannot take the thing's state.
+    pub(super) fn begin_upgrade_first(&mut self, id: &Name, script: &Script, cx: &mut Context) -> Option<Packed> {
+        let (from, to) = (self.books.state_version_of(id), script.state_version());
+        if let Err(error) = check_fit(id, from, script) {
+            self.close_object(id, INIT_TIMER, &error, cx, |_| error.message.to_string());
+            return None;
+        }
+        let (from, to) = (Packed::number(from.into()), Packed::number(to.into()));
+        Some(Packed::map([("from", from), (PLACED, Packed::build(|writer| writer.bool(true))), ("to", to)]))
+    }
+}
