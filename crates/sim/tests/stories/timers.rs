@@ -337,3 +337,28 @@ fn waiting_timers_keep_their_order_if_a_new_owner_fails_while_it_starts_them_aga
     cluster.run_for(15 * SECOND);
     assert_eq!(cluster.field(&id, "steps"), json!(Vec::from_iter(1..=200)));
 }
+
+#[test]
+fn a_timer_that_was_put_off_keeps_its_place_when_its_shard_fires_late() {
+    const DOOR: &str = "return {
+        open = function() world.after(500, '_close') end,
+        touch = function(_, event)
+            world.after(event.args[1], '_close')
+            world.after(event.args[2], '_lock')
+        end,
+        _close = function(self) self.state.trail ..= 'c' end,
+        _lock = function(self) self.state.trail ..= 'l' end,
+    }";
+    for (delays, trail) in [([550, 560], "cl"), ([550, 550], "cl"), ([560, 550], "lc")] {
+        let mut cluster = world();
+        let id = cluster.id_on(1, "door");
+        cluster.deploy("door", DOOR).unwrap();
+        cluster.create(&id, Some("door"), json!({ "trail": "" }), &[]).unwrap();
+        cluster.event(&id, "open", json!(null)).unwrap();
+        cluster.event(&id, "touch", json!(delays)).unwrap();
+        cluster.run_for(450 * MS);
+        cluster.pause(1, 150 * MS);
+        cluster.run_for(SECOND);
+        assert_eq!(cluster.field(&id, "trail"), trail, "{delays:?}");
+    }
+}
