@@ -554,6 +554,49 @@ fn watches_of_objects_that_swell_are_lost_until_their_creator_has_room() {
     assert_eq!(lost(&mut yard, &ann), still_lost[5..], "a watch did not resume");
 }
 
+/// Ann watches these objects, which have more than she has room for. Also gives those whose watches are lost.
+fn crowded_yard() -> (Yard, Name, Vec<Name>, Vec<Name>) {
+    let mut yard = Yard::small();
+    let (ann, ids) = (yard.hoarder("ann"), shelves(&mut yard, 32));
+    yard.cluster.event(&ann, "follow", json!(ids)).unwrap();
+    ids.iter().for_each(|id| swell(&mut yard, id));
+    let lost = lost_watches(&mut yard, &ann, 2);
+    assert!(lost.len() > 16, "{lost:?}");
+    (yard, ann, ids, lost)
+}
+
+fn lost_watches(yard: &mut Yard, watcher: &str, after_s: u64) -> Vec<Name> {
+    yard.cluster.run_for(after_s * SECOND);
+    let state = yard.cluster.get(watcher).unwrap().state.to_json();
+    Vec::from_iter(state.as_object().unwrap().iter().filter(|(_, code)| *code == "stale").map(|(id, _)| id.into()))
+}
+
+#[test]
+fn a_creators_excess_neither_blinds_nor_ends_anothers_watch_of_the_same_object() {
+    for other in ["bob", "operator"] {
+        let (mut yard, _, ids, lost) = crowded_yard();
+        let (other, followed) = (yard.hoarder(other), ids.iter().find(|id| !lost.contains(id)).unwrap());
+        yard.cluster.event(&other, "follow", json!([lost[0], followed])).unwrap();
+        assert!(lost_watches(&mut yard, &other, 1).is_empty());
+        let set = Packed::from_json(&json!({ "more": "x".repeat(10_000) }));
+        yard.cluster.call(followed, Op::Write(Write { set, ..Write::default() })).unwrap();
+        let late = yard.hoarder("cy");
+        yard.cluster.event(&late, "follow", json!(lost[1..4])).unwrap();
+        assert!(lost_watches(&mut yard, &other, 1).is_empty());
+    }
+}
+
+#[test]
+fn a_watch_that_is_lost_for_room_hears_that_its_object_has_shrunk_or_gone() {
+    let (mut yard, ann, _, lost) = crowded_yard();
+    let set = Packed::from_json(&json!({ "load": "" }));
+    yard.cluster.call(&lost[3], Op::Write(Write { set, ..Write::default() })).unwrap();
+    yard.cluster.call(&lost[15], Op::Delete).unwrap();
+    let still_lost = Vec::from_iter(lost.iter().filter(|id| ![&lost[3], &lost[15]].contains(id)).cloned());
+    assert_eq!(lost_watches(&mut yard, &ann, 10), still_lost);
+    assert_eq!(yard.cluster.field(&ann, &lost[15]), "not_found");
+}
+
 #[test]
 fn large_replicas_that_are_read_again_and_again_lapse_when_they_crowd_their_node() {
     let mut yard = Yard::small();

@@ -74,6 +74,7 @@ chores![
     punctual(|it| at_once(it.front.listing.has_work()), |it, cx| it.continue_listings(cx)),
     patient(|it| at_once(it.triggers.watches.has_inherited()), |it, cx| it.follow_inherited_targets(cx)),
     punctual(|it| it.next_sharing_of_watches(), |it, cx| it.share_out_watches(cx)),
+    punctual(|it| it.next_weighing_of_watches(), |it, cx| it.weigh_crowded_out_targets(cx)),
     punctual(|it| it.on_shard_clock(it.triggers.watches.next_ms()), |it, _| it.release_paced_watchers()),
     punctual(|it| it.triggers.watches.deadline(), |it, cx| it.check_watches(cx)),
     punctual(|it| it.triggers.unheard.deadline(), |it, cx| it.ask_for_unheard_replies(cx)),

@@ -97,6 +97,24 @@ fn a_stream_may_name_a_shard_that_is_not_yet_in_this_nodes_map() {
     assert!(matches!(sent_to(owner, &mut link)[..], [PeerMessage::WantReading { shard: 9, .. }]));
 }
 
+#[test]
+fn a_first_view_that_a_partial_replica_has_passed_is_asked_for_again() {
+    let (mut replicas, mut link, id) = (super::Replicas::default(), owners_link(), Name::from("stage"));
+    let owner = link.routes.route(link.routes.shard_of(&id)).node;
+    (link.me, link.now) = (owner % 4 + 1, MS);
+    replicas.pin(&id, Pace::UNBOUNDED, &link);
+    replicas.accept(Saved(2).saved_view(0, &id), crate::Parts::Items, Default::default(), &mut link);
+    for (revision, is_covered) in [(1, false), (2, true)] {
+        replicas.flush(&mut link);
+        let epoch_of = |message| if let PeerMessage::Subscribe(it) = message { Some(it.epoch) } else { None };
+        let epoch = sent_to(owner, &mut link).into_iter().find_map(epoch_of).expect("it asks for the whole");
+        let view = Saved(revision).saved_view(0, &id);
+        let first = Feed::First { epoch, shard: 0, reign: 1, leased: None, is_held: false, view };
+        replicas.handle_feed(owner, first, 0, &mut link);
+        assert_eq!(replicas.vouching(&id, 0).0.is_some(), is_covered);
+    }
+}
+
 /// The true milliseconds at which a node sends watermarks in two seconds, and their numbers.
 fn ticks(own_clock: impl Fn(u64) -> u64, wall_clock: impl Fn(u64) -> u64) -> Vec<(u64, u64)> {
     let (mut feeds, mut link, mut ticks) = (Feeds::default(), owners_link(), Vec::new());

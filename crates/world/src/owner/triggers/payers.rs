@@ -3,7 +3,7 @@
 use crate::owner::schedule::queue::Queues;
 use smallvec::SmallVec;
 
-/// Each creator's queue, with its number of watchers. The first has watched for longest.
+/// Each creator's queue, with its number of watchers.
 #[derive(Default)]
 pub struct Payers(SmallVec<[(usize, usize); 1]>);
 
@@ -12,9 +12,8 @@ impl Payers {
         self.0.iter().any(|(payer, _)| *payer == queue)
     }
 
-    /// The one whose part of the memory for replicas it takes.
-    pub fn first(&self) -> usize {
-        self.0[0].0
+    pub fn queues(&self) -> impl Iterator<Item = usize> {
+        self.0.iter().map(|(queue, _)| *queue)
     }
 
     pub fn add(&mut self, queue: usize, queues: &mut Queues) {

@@ -2,15 +2,18 @@
 
 use super::freshness::{Judgment, Standing, Watched};
 use super::room::Charge;
-use super::{Watches, group_of};
+use super::{Watches, find_group, group_of};
 use crate::context::Context;
 use crate::owner::Owner;
 use crate::{Pace, View};
-use lanternfall_model::{Micros, Name};
+use lanternfall_model::{Micros, Name, SECOND};
 
 /// Watched replicas may take a shard's budget divided by this.
 const ROOM_DIVISOR: usize = 4;
 const INHERITED_PER_STEP: usize = 500;
+/// A shard weighs this many of its crowded-out targets at a time.
+const WEIGHED_TOGETHER: usize = 4;
+const WEIGHING_TIME: Micros = SECOND;
 
 #[derive(Clone, Copy, PartialEq)]
 pub enum Following {
@@ -43,8 +46,9 @@ impl Owner {
         let judgment = freshness.add(watched, self.books.since, cx);
         group.following = Following::Pinned(judgment);
         let bytes = cx.replicas.newest(target).map_or(group.charge.bytes, View::bytes);
-        let charge = Charge { payer: group.payer(&self.schedule.queues), bytes, is_crowded_out: false };
+        let charge = Charge { bytes, is_crowded_out: false, ..group.charge };
         room.change(watched, &mut group.charge, charge);
+        group.choose_payer(watched, room, &self.schedule.queues);
         judgment.standing
     }
 
@@ -129,6 +133,9 @@ impl Owner {
                 self.resume_target(&watched, cx);
                 continue;
             };
+            if group.choose_payer(&watched, room, &self.schedule.queues) {
+                continue;
+            }
             freshness.remove(&watched, judgment);
             cx.replicas.evict(&watched.0);
             group.following = Following::CrowdedOut;
@@ -136,5 +143,38 @@ impl Owner {
             room.change(&watched, &mut group.charge, charge);
             group.queue_all(&watched.0, &mut self.schedule.queues, cx);
         }
+    }
+
+    /// For a target that is crowded out. It comes back once its new payer has room, and at once for the operator.
+    pub(super) fn pass_on_charge(&mut self, watched: &Watched, cx: &mut Context) {
+        let Watches { by_target, room, .. } = &mut self.triggers.watches;
+        let group = group_of(by_target, watched);
+        group.choose_payer(watched, room, &self.schedule.queues);
+        if group.charge.payer.is_none() {
+            self.resume_target(watched, cx);
+        }
+    }
+
+    #[inline]
+    pub(in crate::owner) fn next_weighing_of_watches(&self) -> Option<Micros> {
+        let Watches { room, on_scales, next_weighing, .. } = &self.triggers.watches;
+        (room.has_crowded_out() || !on_scales.is_empty()).then_some(*next_weighing)
+    }
+
+    /// Nothing tells of a target that is crowded out, so each is pinned in its turn, and charged as it is then.
+    pub(in crate::owner) fn weigh_crowded_out_targets(&mut self, cx: &mut Context) {
+        for watched in std::mem::take(&mut self.triggers.watches.on_scales) {
+            let Watches { by_target, room, .. } = &mut self.triggers.watches;
+            if let Some(group) = find_group(by_target, &watched).filter(|it| it.following == Following::CrowdedOut) {
+                let bytes = cx.replicas.newest(&watched.0).map_or(group.charge.bytes, View::bytes);
+                let charge = Charge { bytes, ..group.charge };
+                room.change(&watched, &mut group.charge, charge);
+                self.pass_on_charge(&watched, cx);
+            }
+            cx.replicas.evict(&watched.0);
+        }
+        let Watches { room, on_scales, next_weighing, .. } = &mut self.triggers.watches;
+        (*on_scales, *next_weighing) = (room.next_to_weigh(WEIGHED_TOGETHER, cx.link.now), cx.link.now + WEIGHING_TIME);
+        on_scales.iter().for_each(|(target, _)| cx.replicas.pin(target, Pace::UNBOUNDED, &cx.link));
     }
 }

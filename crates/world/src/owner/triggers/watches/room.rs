@@ -4,10 +4,11 @@
 use super::freshness::Watched;
 use lanternfall_model::{MS, Map, Micros, fair_part};
 use std::collections::BTreeSet;
+use std::ops::Bound::{Excluded, Unbounded};
 
 const SHARING_INTERVAL: Micros = 100 * MS;
 
-/// What a target takes, or took when it was crowded out, and from which creator's queue. The operator pays nothing.
+/// What a target takes, or took when it was last weighed, and from which creator's queue. The operator pays nothing.
 #[derive(Clone, Copy, Default, PartialEq)]
 pub struct Charge {
     pub payer: Option<usize>,
@@ -22,6 +23,9 @@ struct Account {
     crowded_out: BTreeSet<(usize, Watched)>,
     followed_bytes: usize,
     wanted_bytes: usize,
+    /// The last of `crowded_out` that was weighed again, and when.
+    weighed: (usize, Watched),
+    weighed_at: Micros,
 }
 
 #[derive(Default)]
@@ -78,6 +82,35 @@ impl Room {
             self.remove(watched, std::mem::replace(charge, next));
             self.add(watched, next);
         }
+    }
+
+    pub fn has_crowded_out(&self) -> bool {
+        self.crowded_out > 0
+    }
+
+    /// The one of these who wants least beside `charge`. Its payer wins a tie, so a charge never goes round in a circle.
+    pub fn least_burdened(&self, payers: impl Iterator<Item = usize>, charge: Charge) -> Option<usize> {
+        payers.min_by_key(|payer| {
+            let (wanted, pays) =
+                (self.accounts.get(payer).map_or(0, |it| it.wanted_bytes), charge.payer == Some(*payer));
+            (wanted - if pays { charge.bytes } else { 0 }, !pays)
+        })
+    }
+
+    /// At most `count` targets that are crowded out. The creators take turns, and so do each one's targets.
+    pub fn next_to_weigh(&mut self, count: usize, now: Micros) -> Vec<Watched> {
+        let mut accounts = Vec::from_iter(self.accounts.values_mut().filter(|it| !it.crowded_out.is_empty()));
+        accounts.sort_by_key(|account| account.weighed_at);
+        accounts.truncate(count);
+        let (each, mut next) = (count / accounts.len().max(1), Vec::new());
+        for Account { crowded_out, weighed, weighed_at, .. } in accounts {
+            let in_turn = crowded_out.range((Excluded(weighed.clone()), Unbounded)).chain(&*crowded_out);
+            for target in in_turn.take(each.min(crowded_out.len())) {
+                (*weighed, *weighed_at) = (target.clone(), now);
+                next.push(target.1.clone());
+            }
+        }
+        next
     }
 
     /// When to call `share_out`. That is never while all fit, nor while nothing changes.
