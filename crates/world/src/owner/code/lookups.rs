@@ -186,8 +186,10 @@ impl Lookup {
         let is_current = |it: &&Word| it.source.reign >= route.reign && !it.attendance.iter().any(is_replaced);
         let current = Vec::from_iter(said.clone().filter(is_current));
         let first = current.first()?.source;
-        let is_enough =
-            current.len() + QUORUM > first.voters && current.iter().all(|it| it.source.membership == first.membership);
+        // Two of four would meet every quorum, but both may have twins that they know nothing of. A quorum has a witness.
+        let is_enough = current.len() >= QUORUM
+            && current.len() + QUORUM > first.voters
+            && current.iter().all(|it| it.source.membership == first.membership);
         is_enough.then(|| current.into_iter().flat_map(|it| &it.copy).max_by_key(|copy| copy.version))
     }
 
