@@ -70,3 +70,21 @@ test("a child's _init may call its parent, while that waits to add to the child"
     sim.send("home:parent", "go")
     expect(sim.get("home:kid").state.n, 5)
 end)
+
+for _, call in { 'world.call("town:market", "register")', 'pcall(world.call, "town:market", "register")' } do
+    test(`a callee's view keeps no write out of a start that waits at {call}`, function()
+        sim.deploy("market", [[return { register = function(_, event)
+            if not world.read(event.from, { fresh = true }).state.approved then
+                error({ code = "overloaded", message = "not yet" })
+            end
+        end }]])
+        sim.deploy("stall", `return \{ ping = function() end, _init = function(self) self.state.tries += 1; {call} end }`)
+        sim.spawn("town:market", { script = "market" })
+        sim.spawn("quay:stall", { script = "stall", state = { tries = 0 } })
+        sim.advance(3000)
+        expect_error("timeout", sim.write, "quay:stall", { set = { tries = 7 } })
+        sim.write("quay:stall", { set = { approved = true } })
+        sim.send("quay:stall", "ping")
+        expect(sim.get("quay:stall").state.tries, 1)
+    end)
+end

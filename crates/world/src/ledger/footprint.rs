@@ -203,6 +203,11 @@ impl Footprint {
         }
     }
 
+    pub fn without(mut self, used: Use) -> Footprint {
+        self.0.retain(|other| *other != used);
+        self
+    }
+
     pub fn iter(&self) -> impl Iterator<Item = Use> {
         self.0.iter().copied()
     }

@@ -169,8 +169,11 @@ impl Owner {
             other.progress.callers.iter().flat_map(|callers| &callers.claims).any(|(above, _)| token == Some(*above))
         };
         let has_rivals = self.handlers_of(&handler.start.event.object).any(|it| !is_inside(it) && !it.is_shelved());
+        let is_under_way = |wait: &Wait| wait.may_yet_apply() || matches!(wait.on, Awaited::Receipt);
         if has_rivals {
             self.set_claim(handler, None);
+        } else if !handler.progress.waits.iter().any(is_under_way) {
+            self.release_view(handler);
         }
         self.set_broken(handler, !is_outage(error));
         self.log_turns(handler, handler.progress.clone(), cx);

@@ -179,6 +179,16 @@ impl Owner {
         }
     }
 
+    /// A start has stalled, and none of its calls is under way. A view that a callee took of its object would keep out
+    /// every write, and the callee may be waiting for one.
+    pub(in crate::owner) fn release_view(&mut self, handler: &mut Handler) {
+        let view = Use::of(Part::Object, Mode::Reads);
+        if let Some(claim) = handler.progress.claim.as_deref().filter(|it| it.has_gate() && it.footprint.has(view)) {
+            let claim = Claim { footprint: claim.footprint.clone().without(view), ..claim.clone() };
+            self.set_claim(handler, Some(Arc::new(claim)));
+        }
+    }
+
     /// A start has stalled or goes on, which decides whether a write may pass it.
     pub(in crate::owner) fn set_broken(&mut self, handler: &Handler, is_broken: bool) {
         let key = key(&handler.start);
