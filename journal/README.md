@@ -75,6 +75,7 @@ One page for each design decision: the problem, the options with their numbers, 
 - [Waiting for an absent member, and declaring a disk lost](lost-disks.md)
 - [Where the log departs from Raft](departures-from-raft.md), and what keeps each departure safe
 - [The roll, and proofs that lapse](lapses.md), for processes that wake after their node has run elsewhere
+- [Anchors](anchors.md), for when a node may trust its revoked tokens
 - [Sites](sites.md), which tell a node that has moved from one that has restarted
 - [Five voters in three zones](five-voters.md)
 - [Sick machines](sick-machines.md)

@@ -43,3 +43,8 @@ pub fn lacks_word_of_keys(format: Format) -> bool {
 pub fn items_keep_versions(format: Format) -> bool {
     format > PREVIOUS
 }
+
+/// Format 9 has no `PeerMessage::Voters`.
+pub fn lacks_word_of_voters(format: Format) -> bool {
+    format <= PREVIOUS
+}

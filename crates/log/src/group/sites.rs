@@ -71,6 +71,14 @@ impl Group {
         }
     }
 
+    pub fn is_settled_voter(&self, cx: &Context) -> bool {
+        self.membership.voters.iter().any(|voter| voter.replica == self.me) && !self.has_own_boot_moved(cx)
+    }
+
+    pub fn has_own_boot_moved(&self, cx: &Context) -> bool {
+        self.has_moved(self.me.seat, cx.links.own_boot(), Some(cx.site))
+    }
+
     /// The seats whose enrolled boots have moved, and have not yet settled.
     pub(super) fn moved_seats(&self) -> impl Iterator<Item = Seat> {
         self.roll.iter().filter(|(_, it)| matches!(it.whereabouts, Whereabouts::Moved(_))).map(|(seat, _)| *seat)

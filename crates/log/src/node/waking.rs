@@ -74,6 +74,16 @@ impl<M: Machine> Log<M> {
         self.cx.links.own_boot()
     }
 
+    /// Whether an earlier process of this node may run elsewhere, unknown to some group.
+    pub fn has_moved(&self) -> bool {
+        self.groups.all.values().any(|group| group.has_own_boot_moved(&self.cx))
+    }
+
+    /// Whether this process votes in the shard, where no earlier process of its node can still count.
+    pub fn is_settled_voter(&self, shard: lanternfall_model::ShardId) -> bool {
+        self.groups.all.get(&shard).is_some_and(|group| group.is_settled_voter(&self.cx))
+    }
+
     /// Whether another process keeps taking this one's place, and so still runs. It then takes no further part.
     pub fn is_superseded(&self) -> bool {
         self.times_superseded > 2

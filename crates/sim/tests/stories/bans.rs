@@ -4,7 +4,8 @@ use lanternfall_model::deliveries::FailedOp;
 use lanternfall_model::protocol::{Admin, Create, Op, Reply};
 use lanternfall_model::space::Frame;
 use lanternfall_model::{Cause, Code, Items, MAP_OBJECT, MS, Name, NodeId, Offer, Packed, SECOND, format_name};
-use lanternfall_sim::cluster::{Cluster, Crash, Setup, event_op};
+use lanternfall_sim::cluster::{Cluster, Crash, Fate, Setup, event_op};
+use lanternfall_world::PeerMessage;
 use serde_json::{Value as Json, json};
 
 const SHOP: &str = r#"
@@ -202,4 +203,32 @@ fn a_start_runs_for_a_call_of_a_handler_that_must_finish() {
     assert_eq!(state(cluster, &depot), json!({}));
     cluster.wait(refund).unwrap();
     assert_eq!(state(cluster, &depot)["trail"], "r");
+}
+
+/// With two members away no other owner is elected, so what the woken one does stands.
+#[test]
+fn an_owner_that_wakes_after_a_ban_was_answered_runs_no_timer_of_that_creator() {
+    for seed in 0..4 {
+        let mut cluster = start(Setup { seed, ..Setup::new(12, 1) });
+        let map = cluster.map().clone();
+        let keepers = &map.shard_of(MAP_OBJECT).members;
+        let far = &map.shards.iter().find(|it| it.members.iter().all(|node| !keepers.contains(node))).unwrap().members;
+        let shop = add_shop(&mut cluster, "rook", far[0]);
+        cluster.event(&shop, "wind", Json::Null).unwrap();
+        cluster.run_for(SECOND);
+        let before = state(&mut cluster, &shop)["ticks"].clone();
+        far[..2].iter().for_each(|node| cluster.pause(*node, 8 * SECOND));
+        set_ban(&mut cluster, true);
+        // The news is slower than the log.
+        cluster.intercept(|packet| match packet.peer_message() {
+            Some(PeerMessage::Bulletin(_) | PeerMessage::Revoked { .. }) => Fate::Hold,
+            _ => Fate::Pass,
+        });
+        far[..2].iter().for_each(|node| cluster.resume(*node));
+        cluster.run_for(100 * MS);
+        cluster.stop_intercepting();
+        cluster.release_held();
+        cluster.run_for(2 * SECOND);
+        assert_eq!(state(&mut cluster, &shop)["ticks"], before, "seed {seed}");
+    }
 }

@@ -10,7 +10,11 @@ use serde_json::json;
 const OBJECTS: usize = 40;
 
 fn filled(nodes: u32, shards_per_node: usize) -> Cluster {
-    let mut cluster = Cluster::ready(Setup::new(nodes, shards_per_node));
+    filled_from(Setup::new(nodes, shards_per_node))
+}
+
+fn filled_from(setup: Setup) -> Cluster {
+    let mut cluster = Cluster::ready(setup);
     for index in 0..OBJECTS {
         cluster.create(&format!("o{index}"), None, json!({}), &[]).unwrap();
     }
@@ -126,10 +130,14 @@ fn a_node_that_joins_and_never_starts_holds_up_no_other_move() {
 
 #[test]
 fn a_shard_whose_move_was_called_off_still_returns_to_its_preferred_owner() {
-    let mut cluster = filled(5, 3);
-    administer(&mut cluster, Admin::Join(node_info(6)));
-    let is_promised = |cluster: &Cluster| cluster.map().shards.iter().any(|shard| shard.members[0] == 6);
-    assert!(cluster.poll_until(20 * SECOND, is_promised), "{:#?}", cluster.map());
+    // The joiner never starts, so only its first moves begin. Which those are depends on the order of the reports.
+    let promising = |seed| {
+        let mut cluster = filled_from(Setup { seed, ..Setup::new(5, 3) });
+        administer(&mut cluster, Admin::Join(node_info(6)));
+        let is_promised = |cluster: &Cluster| cluster.map().shards.iter().any(|shard| shard.members[0] == 6);
+        cluster.poll_until(20 * SECOND, is_promised).then_some(cluster)
+    };
+    let mut cluster = (0..20).find_map(promising).expect("no shard was promised to the joiner");
     cluster.run_for(2 * SECOND);
     administer(&mut cluster, Admin::Drain(6));
     assert!(cluster.poll_until(120 * SECOND, |cluster| cluster.map().node(6).is_none()), "{:#?}", cluster.map());

@@ -1,6 +1,7 @@
 //! What nodes do not send: repeats to an owner that is only slow, probes in a failover, or more as the cluster grows.
 
 use crate::world::{World, buy, world, world_of};
+use lanternfall_grid::Class;
 use lanternfall_model::{MS, NodeId, SECOND};
 use lanternfall_sim::cluster::{Address, Crash, Fate, RequestId};
 use lanternfall_sim::{Cluster, Setup};
@@ -44,8 +45,7 @@ fn a_slow_owner_is_sent_nothing_twice() {
     let (mut cluster, mut sent) = (world(), Rc::default());
     let requests = ask_node_1(&mut cluster, |cluster| {
         cluster.intercept(|packet| match packet.peer_message() {
-            Some(PeerMessage::Log(_)) => Fate::Pass,
-            Some(_) if packet.to == 1.into() => Fate::Stall,
+            Some(message) if message.class() != Class::Log && packet.to == 1.into() => Fate::Stall,
             _ => Fate::Pass,
         });
         sent = count(cluster, 5, is_request);

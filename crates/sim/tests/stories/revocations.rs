@@ -1,8 +1,9 @@
 //! A revocation holds once it is answered, whichever nodes the director cannot reach.
 
 use lanternfall_model::protocol::{Admin, Op, Outcome};
-use lanternfall_model::{Code, MAP_OBJECT, NodeId, SECOND};
-use lanternfall_sim::cluster::{Cluster, Crash, Setup};
+use lanternfall_model::{Code, MAP_OBJECT, MS, NodeId, SECOND};
+use lanternfall_sim::cluster::{Cluster, Crash, Fate, Setup};
+use lanternfall_world::PeerMessage;
 
 const REVOKED: u64 = 77;
 
@@ -84,5 +85,64 @@ fn nodes_that_have_just_been_cut_off_together_take_no_revoked_token() {
         cut_off(&mut cluster, &members[..2]);
         revoke(&mut cluster).unwrap();
         assert_no_node_takes_it(&mut cluster);
+    }
+}
+
+/// Its stalls make it patient with the owners that it no longer hears.
+#[test]
+fn a_node_that_keeps_stalling_takes_no_revoked_token_beyond_a_cut() {
+    let (mut cluster, members) = with_a_far_shard();
+    let stall = |cluster: &mut Cluster| {
+        cluster.pause(members[1], 330 * MS);
+        cluster.run_for(390 * MS);
+    };
+    (0..25).for_each(|_| stall(&mut cluster));
+    cut_off(&mut cluster, &members[..2]);
+    let revocation = cluster.begin(MAP_OBJECT, Op::Admin(Box::new(Admin::Revoke(REVOKED))));
+    while cluster.outcome(revocation).is_none() {
+        stall(&mut cluster);
+    }
+    cluster.wait(revocation).unwrap();
+    assert_no_node_takes_it(&mut cluster);
+}
+
+#[test]
+fn a_revocation_is_not_answered_while_the_voters_from_before_a_move_may_serve_beyond_a_cut() {
+    let (mut cluster, members) = with_a_far_shard();
+    let shard = cluster.map().shards.iter().position(|it| it.members == members).unwrap();
+    // No newcomer hears of the shard, so the move cannot end.
+    let voters = members.clone();
+    cluster.intercept(move |packet| {
+        let is_to_newcomer = packet.from == voters[0].into() && voters.iter().all(|it| packet.to != (*it).into());
+        let is_log = matches!(packet.peer_message(), Some(PeerMessage::Log(message)) if message.is_bulk());
+        if is_to_newcomer && is_log { Fate::Drop } else { Fate::Pass }
+    });
+    cluster.call(MAP_OBJECT, Op::Admin(Box::new(Admin::Drain(members[3])))).unwrap();
+    assert!(cluster.run_until(20 * SECOND, |it| !it.map().shards[shard].members.contains(&members[3])));
+    cut_off(&mut cluster, &[members[0], members[1], members[3]]);
+    assert_eq!(revoke(&mut cluster).map_err(|error| error.code), Err(Code::Timeout));
+}
+
+/// The two that are cut off cannot be told from two that serve beside the node's first process.
+#[test]
+fn a_process_that_its_shard_has_not_taken_in_does_not_vouch_for_its_node() {
+    for is_empty in [false, true] {
+        let (mut cluster, members) = with_a_far_shard();
+        cut_off(&mut cluster, &members[1..3]);
+        let check = |cluster: &mut Cluster| {
+            cluster.run_for(4 * SECOND);
+            assert_eq!(revoke(cluster).map_err(|error| error.code), Err(Code::Timeout), "{is_empty}");
+            cluster.network.heal();
+            cluster.run_for(10 * SECOND);
+            revoke(cluster).unwrap();
+        };
+        if is_empty {
+            cluster.crash(members[0], Crash::Kill);
+            cluster.host_mut(members[0]).empty_folder();
+            cluster.start(members[0]);
+            check(&mut cluster);
+        } else {
+            cluster.with_twin(members[0], check);
+        }
     }
 }

@@ -6,12 +6,14 @@
 //! of the two may then have an old disk.
 //!
 //! No node may act on the token after the answer. So that also waits until each quorum of each shard has a node that has saved it,
-//! and then until the other nodes have had time to hear it from those, or to find that they are cut off.
+//! and then until the other nodes have had time to hear it from those, or to find that they are cut off. The map runs ahead of a
+//! move, so those are also the quorums of the voters that the shard has named. With no such word, any node may be a voter.
 //!
 //! The revocation takes effect before that, as soon as it is logged. Only its answer waits.
 
+use crate::ShardReport;
 use lanternfall_model::protocol::{Outcome, Reply};
-use lanternfall_model::{Map, Micros, NodeId, QUORUM, SECOND, ShardMap};
+use lanternfall_model::{Map, Micros, NodeId, QUORUM, Reign, SECOND, ShardId, ShardInfo, ShardMap};
 
 /// A node compares lists with its shards' members every second, and takes no token two seconds after it has lost their owners.
 const TIME_TO_SPREAD: Micros = 3 * SECOND;
@@ -50,9 +52,27 @@ pub struct Saving {
     held: Vec<HeldAnswer>,
     /// When so many revocations will have spread, for each count that enough nodes have saved and an answer waits for.
     spread_at: Map<usize, Micros>,
+    /// Each set of voters that a shard has had since its owner last reported no change under way, and the latest reign.
+    voters: Map<ShardId, (Reign, Vec<Vec<NodeId>>)>,
 }
 
 impl Saving {
+    pub fn note_voters(&mut self, ShardReport { shard, reign, voters, is_changing, .. }: &ShardReport) {
+        let (latest, sets) = self.voters.entry(*shard).or_default();
+        if reign >= latest {
+            *latest = *reign;
+            sets.retain(|_| *is_changing);
+            self.add_voters(*shard, voters.clone());
+        }
+    }
+
+    pub fn add_voters(&mut self, shard: ShardId, voters: Vec<NodeId>) {
+        let (_, sets) = self.voters.entry(shard).or_default();
+        if !sets.contains(&voters) {
+            sets.push(voters);
+        }
+    }
+
     /// `Admin::Revoke` and `Admin::Ban` are the orders whose answers name no node.
     #[inline]
     pub fn tells_of_revocation(outcome: &Outcome) -> bool {
@@ -73,9 +93,13 @@ impl Saving {
         let is_due = |held: &mut HeldAnswer| {
             let lacks = |node: &NodeId| self.saved.get(node).is_none_or(|saved| *saved < held.needs);
             let lacking = map.nodes.iter().filter(|node| lacks(&node.id)).count();
-            let may_serve_unaware = |members: &[NodeId]| members.iter().filter(|node| lacks(node)).count() >= QUORUM;
+            let has_unaware_quorum = |voters: &Vec<NodeId>| voters.iter().filter(|node| lacks(node)).count() >= QUORUM;
+            let may_serve_unaware = |shard: &ShardInfo| match self.voters.get(&shard.id) {
+                Some((_, sets)) => sets.iter().chain([&shard.members]).any(has_unaware_quorum),
+                None => lacking >= QUORUM,
+            };
             let mut has_spread = || {
-                !map.shards.iter().any(|shard| may_serve_unaware(&shard.members))
+                !map.shards.iter().any(may_serve_unaware)
                     && now >= *self.spread_at.entry(held.needs).or_insert(now + TIME_TO_SPREAD)
             };
             map.nodes.len() - lacking >= lists_to_save(map) && (lacking == 0 || held.has_new_token() || has_spread())

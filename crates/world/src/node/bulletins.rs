@@ -24,6 +24,9 @@ pub struct Bulletins {
     pub revoked: Revocations,
     /// Those that the driver has saved.
     pub saved: Tally,
+    /// After a start on an empty or moved folder, shards may count on an earlier process, whose list this one cannot speak for.
+    /// That ends once it is a settled voter in all its shards.
+    speaks_for_node: bool,
     /// Since when the driver has had revocations to save, and has saved none.
     unsaved_since: Option<Micros>,
     /// They lead up to the node's map.
@@ -37,6 +40,15 @@ pub struct Bulletins {
 }
 
 impl Bulletins {
+    pub fn new(may_have_twin: bool) -> Bulletins {
+        Bulletins { speaks_for_node: !may_have_twin, ..Bulletins::default() }
+    }
+
+    /// What the director may count on.
+    pub fn reported(&self) -> Tally {
+        if self.speaks_for_node { self.saved } else { Tally::default() }
+    }
+
     pub fn is_save_overdue(&self, now: Micros) -> bool {
         self.unsaved_since.is_some_and(|since| now > since + SAVE_TIME_MAX)
     }
@@ -68,7 +80,18 @@ impl Node {
             self.bulletins.saved = saved;
             let is_behind = saved.count() < self.bulletins.revoked.numbers().len();
             self.bulletins.unsaved_since = is_behind.then_some(self.cx.link.now);
-            self.cx.link.send_to_shard(self.cx.link.routes.shard_of(&MAP_ID), PeerMessage::SavedRevoked(saved));
+            self.report_saved_revocations();
+        }
+    }
+
+    fn report_saved_revocations(&mut self) {
+        let me = self.cx.link.me;
+        let mut own = self.map().shards.iter().filter(|shard| shard.members.contains(&me));
+        self.bulletins.speaks_for_node = self.bulletins.speaks_for_node
+            || (self.knows_revocations() && own.all(|shard| self.log.is_settled_voter(shard.id)));
+        if self.bulletins.reported() != Tally::default() {
+            let saved = PeerMessage::SavedRevoked(self.bulletins.saved);
+            self.cx.link.send_to_shard(self.cx.link.routes.shard_of(&MAP_ID), saved);
         }
     }
 
@@ -81,6 +104,9 @@ impl Node {
 
     /// A member that finds the asker to have more asks in turn. The answer to a revocation counts on this (`directory/saving.rs`).
     pub(super) fn spread_revocations(&mut self, groups: &[GroupStatus]) {
+        if !self.bulletins.speaks_for_node {
+            self.report_saved_revocations();
+        }
         let (me, now) = (self.cx.link.me, self.cx.link.now);
         if now < self.bulletins.next_spread || self.bulletins.revoked.numbers().is_empty() || !self.is_map_proven {
             return;

@@ -22,6 +22,7 @@ pub struct Bans {
     changes: u64,
     /// For each queue that is banned.
     paused: BTreeMap<usize, Vec<Work>>,
+    may_be_outdated: bool,
 }
 
 impl Queues {
@@ -58,6 +59,11 @@ impl Queues {
     }
 
     #[inline]
+    pub fn knows_bans(&self) -> bool {
+        !self.bans.may_be_outdated
+    }
+
+    #[inline]
     pub fn has_bans(&self) -> bool {
         !self.bans.paused.is_empty()
     }
@@ -86,8 +92,10 @@ impl Queues {
 }
 
 impl Owner {
+    /// No queue has a turn unless `revoked` is known to hold every ban that has been answered.
     #[inline]
-    pub fn follow_bans(&mut self, revoked: &Revocations) {
+    pub fn follow_bans(&mut self, revoked: &Revocations, is_current: bool) {
+        self.schedule.queues.bans.may_be_outdated = !is_current;
         self.schedule.queues.follow_bans(revoked);
     }
 

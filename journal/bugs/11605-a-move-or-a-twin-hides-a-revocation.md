@@ -1,0 +1,15 @@
+# Bug 11605: a revocation was answered while a shard served beyond a cut, during a move or beside a twin
+
+**Fixed.** A tester showed both on real processes of 0.4.0. Ten seconds after the answer, the revoked token ran a suspended creator's handler.
+
+**Cause.** The director counted a shard's unaware members by the map and by node ids. The map runs ahead of a move. A process on a copied or empty folder has its node's id, though the shard still counts on the first process.
+
+**Fix.** The director also counts over the voters that each shard has named, and with no such word takes any node for a voter. A process on an empty or moved folder reports no saved list until it is a settled voter in all its shards. [Anchors](../anchors.md) has the argument.
+
+**A first fix** held back the report of every restarted process. A node that was due to join a shard with no owner then never counted, and a story's revocation timed out.
+
+**Cost.** Such a process counts as down, so a revocation takes 3 s longer meanwhile. Before an upgrade is finished, members of a shard with no owner cannot name its voters. A new director then answers `timeout` while three nodes are away.
+
+**Left.** The answer comes at once if every node has reported. A first process that was cut off under 2 s earlier could still take the token, if its twin has already settled.
+
+**Tests.** The last two in `stories/revocations.rs`.
