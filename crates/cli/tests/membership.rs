@@ -96,6 +96,27 @@ fn status(cluster: &Cluster) -> String {
     String::from_utf8(output.stdout).unwrap()
 }
 
+#[test]
+fn status_says_that_shards_wait_while_two_of_four_disks_take_no_writes() {
+    use rustix::process::{Pid, Resource, Rlimit, prlimit};
+    let cluster = filled(&["--nodes", "4", "--shards-per-node", "1"]);
+    let limit_files = |current| {
+        for pid in [3, 4].map(|node| Pid::from_raw(cluster.node(node).pid as i32)) {
+            prlimit(pid, Resource::Fsize, Rlimit { current, maximum: None }).unwrap();
+        }
+    };
+    limit_files(Some(0));
+    wait_for("the news", || {
+        assert_ne!(cluster.request(1, "PUT", "/v1/objects/probe?timeout_ms=200", &[], "{}").0, 201);
+        let output = lanternfall().args(["status", "--cluster"]).arg(cluster.path()).output().unwrap();
+        let shown = String::from_utf8(output.stdout).unwrap();
+        (shown.contains("4 of 4 nodes up") && shown.contains("some shards wait") && !output.status.success())
+            .then_some(())
+    });
+    limit_files(None);
+    wait_for("the recovery", || status(&cluster).contains("no shard waits, and every node is ready").then_some(()));
+}
+
 /// With four nodes, every shard waits, and so does the directory.
 #[test]
 fn after_a_blackout_status_asks_for_the_word_that_bars_a_dead_nodes_disk() {
@@ -162,6 +183,23 @@ fn two_lost_members_of_the_directory_are_replaced_by_one_command() {
     wait_for("the drain", || both.status().unwrap().success().then_some(()));
     assert_all_hold(&cluster, members[2], 1);
     assert!(status(&cluster).contains("4 of 4 nodes up"));
+}
+
+#[test]
+fn a_node_that_joins_while_no_shard_can_move_to_it_counts_as_up() {
+    let mut cluster = filled(&["--nodes", "5", "--shards-per-node", "1"]);
+    let map = ShardMap::founding(cluster.ids().into_iter().map(node_info).collect(), 1);
+    let keepers = &map.shard_of(MAP_OBJECT).members;
+    let (outsider, asked) = ((1..=5).find(|node| !keepers.contains(node)).unwrap(), 1);
+    let dead = [outsider, *keepers.iter().find(|node| **node != asked).unwrap()];
+    assert!(!dead.contains(&asked), "a joiner's seed is node 1");
+    cluster.ok(asked, "GET", "/v1/cluster", "");
+    dead.into_iter().for_each(|node| cluster.kill(node));
+    wait_for("the advice", || status(&cluster).contains("--lost").then_some(()));
+    cluster.join();
+    let is_up = |node: &serde_json::Value| node["id"] == 6 && node["up"] == true;
+    let sees_it = || cluster.ok(asked, "GET", "/v1/cluster", "")["nodes"].as_array().unwrap().iter().any(is_up);
+    wait_for("the joiner to count", || sees_it().then_some(()));
 }
 
 #[test]

@@ -81,7 +81,9 @@ function describeWaiting(waiting, shards) {
   return problem(
     `${count(waiting.length)} of ${count(shards)} shards wait, because too few of their copies are up: ` +
       `${named}${waiting.length > LISTED_SHARDS ? " and others" : ""}. ` +
-      `Their objects answer again when nodes among ${down.slice(0, LISTED_SHARDS).join(", ")} come back.`,
+      (down.length > 0
+        ? `Their objects answer again when nodes among ${down.slice(0, LISTED_SHARDS).join(", ")} come back.`
+        : "Their nodes run, but have chosen no owner."),
   );
 }
 

@@ -18,6 +18,8 @@ use std::time::{Duration, Instant};
 
 /// How long a large cluster's overview is served again, however many consoles are open.
 const OVERVIEW_LIFE: Duration = Duration::from_secs(2);
+/// A shard waits if it has no owner at two looks this far apart. A failover or a handover takes less.
+const VACANCY_MAX: Duration = Duration::from_secs(1);
 /// A node that has started is ready without its own shards once none of them has come back for this long.
 const RETURN_PATIENCE: Duration = Duration::from_secs(10);
 
@@ -28,6 +30,9 @@ pub struct NodeLoad {
     build: Build,
     ready: bool,
     why_unready: Option<String>,
+    /// Its disk takes no writes, so it counts for no quorum.
+    #[serde(default)]
+    disk_stuck: bool,
     /// How many shards it owns.
     pub owned: usize,
     /// How long work has lately waited for a core.
@@ -74,6 +79,7 @@ impl NodeLoad {
             build: gateway.config.build.clone(),
             ready: status.ready,
             why_unready: status.why_unready.clone(),
+            disk_stuck: !status.is_disk_working,
             owned: status.owned.len(),
             delay_ms: status.strain.delay as f64 / 1e3,
             sickness: status.sickness.map(|sickness| sickness.to_string()),
@@ -119,19 +125,41 @@ pub async fn overview(caller: Caller) -> Answer<Json<Value>> {
     Ok(Json(overview))
 }
 
+async fn gather_loads(gateway: &Gateway) -> Result<Map<NodeId, NodeLoad>, Error> {
+    Ok(gateway.gather(&Question::Load).await?.loads.into_iter().map(|load| (load.id, load)).collect())
+}
+
+fn can_save(node: &NodeId, loads: &Map<NodeId, NodeLoad>) -> bool {
+    loads.get(node).is_some_and(|load| !load.disk_stuck)
+}
+
+/// An owner takes a moment to notice that its followers are down, so the map's members are counted too.
+fn is_short(shard: &ShardInfo, loads: &Map<NodeId, NodeLoad>) -> bool {
+    shard.members.iter().filter(|node| can_save(node, loads)).count() < QUORUM
+}
+
+/// The shards that have members enough, and yet no owner.
+fn vacant(map: &ShardMap, loads: &Map<NodeId, NodeLoad>) -> Set<ShardId> {
+    let owned = Set::from_iter(loads.values().flat_map(|load| &load.shards.owned));
+    map.shards.iter().filter(|it| !owned.contains(&it.id) && !is_short(it, loads)).map(|it| it.id).collect()
+}
+
 async fn survey(gateway: &Gateway) -> Result<Value, Error> {
-    let map = gateway.map().await?;
-    let gathered = gateway.gather(&Question::Load).await?;
-    let loads: Map<NodeId, NodeLoad> = gathered.loads.into_iter().map(|load| (load.id, load)).collect();
+    let (map, mut loads) = (gateway.map().await?, gather_loads(gateway).await?);
+    let mut stuck = vacant(&map, &loads);
+    if !stuck.is_empty() {
+        tokio::time::sleep(VACANCY_MAX).await;
+        loads = gather_loads(gateway).await?;
+        stuck = &stuck & &vacant(&map, &loads);
+    }
     let (mut waiting, mut waits_at) = (Vec::new(), Map::<NodeId, usize>::default());
     let unserved = lost::unserved(&map, &loads);
-    // An owner takes a moment to notice that its followers are down, so the map's members are counted too.
-    let is_short = |shard: &&ShardInfo| shard.members.iter().filter(|it| loads.contains_key(it)).count() < QUORUM;
-    let by_map = map.shards.iter().filter(is_short).map(|shard| (shard.id, shard.members.iter().copied().collect()));
+    let by_map = map.shards.iter().filter(|shard| is_short(shard, &loads) || stuck.contains(&shard.id));
+    let by_map = by_map.map(|shard| (shard.id, shard.members.iter().copied().collect()));
     let by_voters = unserved.iter().filter(|shard| shard.lacks_quorum()).map(|shard| (shard.shard, shard.nodes()));
     for (shard, nodes) in BTreeMap::from_iter(by_map.chain(by_voters)) {
-        let down = Vec::from_iter(nodes.iter().filter(|node| !loads.contains_key(node)));
-        if !down.is_empty() {
+        let down = Vec::from_iter(nodes.iter().filter(|node| !can_save(node, &loads)));
+        if !down.is_empty() || stuck.contains(&shard) {
             nodes.iter().for_each(|node| *waits_at.entry(*node).or_default() += 1);
             waiting.push(json!({ "shard": shard, "down": down }));
         }

@@ -22,7 +22,7 @@ const ASKED_AT_ONCE: usize = 32;
 /// What one node sees of the shards that it keeps.
 #[derive(Serialize, Deserialize)]
 pub struct ShardsSeen {
-    owned: Vec<ShardId>,
+    pub owned: Vec<ShardId>,
     waits: Vec<(ShardId, Wait)>,
     barred: BTreeSet<NodeId>,
     holdings: Holdings,

@@ -15,7 +15,7 @@ const CROWDED_PERCENT: u64 = 75;
 
 #[derive(clap::Args)]
 #[command(
-    after_help = "A creator sees only their own scripts. Figures count from each node's start.\nWithout --json, the exit code is 1 if a node is down."
+    after_help = "A creator sees only their own scripts. Figures count from each node's start.\nWithout --json, the exit code is 1 if a node is down or a shard waits."
 )]
 pub struct Args {
     // Shows the whole of a large cluster. Off so that the answer fits a screen. Turn it on past 20 nodes or scripts.
@@ -102,10 +102,12 @@ pub async fn run(args: Args, common: &Common) -> anyhow::Result<()> {
     show_scripts(Vec::deserialize(&status["scripts"])?, rows);
     if !is_operator {
         Ok(super::gathered::check_complete(Vec::deserialize(&usage["unreachable"])?)?)
-    } else if down.is_empty() {
-        Ok(())
-    } else {
+    } else if !down.is_empty() {
         Err(Code::Refused.because(format!("no answer from node {}", down.join(", "))).into())
+    } else if shards_wait {
+        Err(Code::Refused.because("some shards serve nothing").into())
+    } else {
+        Ok(())
     }
 }
 

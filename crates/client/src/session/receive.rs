@@ -224,6 +224,7 @@ impl Session {
     fn handle_map(&mut self, now: Micros, news: MapNews) {
         let Some(map) = news.applied_to(self.map()) else { return };
         let has_split = map.shards.len() != self.map().shards.len();
+        self.inquiries.handle_reset(|node| self.routes.map().node(node).is_none(), &mut self.outbox);
         self.routes.set_map(map);
         if !has_split {
             return;
