@@ -30,10 +30,11 @@ metadata:
 spec:
   serviceName: lanternfall-nodes
   replicas: 4
-  # A pod's number is its node's id, which is its line in the hosts file.
   ordinals: { start: 1 }
-  # No node is ready alone, so all must start together. An update still restarts one at a time.
+  # No node is ready alone, so all must start together.
   podManagementPolicy: Parallel
+  # A rolling update of parallel pods does not wait for those with lower numbers, so it could take a second pod down.
+  updateStrategy: { type: OnDelete }
   selector:
     matchLabels: { app: lanternfall }
   template:
@@ -57,7 +58,7 @@ spec:
                 fieldRef: { fieldPath: "metadata.labels['apps.kubernetes.io/pod-index']" }
           args:
             - node
-            - --id=$(ID)
+            - --host=lanternfall-$(ID).lanternfall-nodes
             - --hosts=/etc/lanternfall/hosts
             - --credentials=/keys
             - --dir=/data/node

@@ -662,6 +662,18 @@ Up to 94 they are the bugs of 62b93f0, ranked within their kinds. Those from 100
 | [11006](11006-guilds-lose-a-paid-gift.md) | Two guilds that paid each other lost half of their gifts | Fixed |
 | [11007](11007-a-raffle-hangs-the-nodes.md) | A legal handler hung or killed nodes, in the walk of reaches | Fixed |
 | [11008](11008-a-delete-ends-a-bystander.md) | A delete ended other paid handlers than the runaway | Fixed |
+| [11600](11600-a-put-off-timer-fires-late.md) | A timer that was put off fired after a later one | Fixed |
+| [11601](11601-a-watch-after-a-count-never-runs.md) | A watch that began just after a count never ran | Fixed |
+| [11602](11602-a-strangers-watches-blind-mine.md) | A creator's excess of watches blinded another's only watch | Fixed |
+| [11603](11603-a-lost-watch-stays-lost.md) | A watch stayed lost after its object had shrunk | Fixed |
+| [11604](11604-a-cut-off-node-takes-a-revoked-token.md) | A cut-off node took a revoked token, and a woken owner ran a suspended creator's timers | Fixed |
+| [11605](11605-a-move-or-a-twin-hides-a-revocation.md) | A revocation was answered while a shard served beyond a cut, during a move or beside a twin | Fixed |
+| [11606](11606-a-node-runs-under-anothers-id.md) | A node ran under another's id | Fixed |
+| [11607](11607-status-calls-a-stopped-world-healthy.md) | `status` called a stopped world healthy, and a live node down | Fixed |
+| [11608](11608-two-twins-run-old-code.md) | A first use ran old code after an acknowledged deploy, beside two twins | Fixed |
+| [11609](11609-a-start-keeps-out-the-write-that-it-waits-for.md) | A start kept out the write that it was waiting for | Fixed |
+| [11610](11610-a-renewal-drops-names-or-nodes.md) | A renewal ignored new names, and its advice put back drained founders | Fixed |
+| [11611](11611-old-founders-take-a-revoked-token.md) | All four drained founders, started on old images, take a revoked token | No cure is known inside the nodes |
 | [11009](11009-a-count-times-out-beside-own-sales.md) | A count timed out beside its own object's sales | Fixed |
 | [11700](11700-a-packing-ends-a-start-half-way.md) | A packing saved half of an `_init` | Fixed |
 | [11701](11701-a-packing-skips-an-upgrade.md) | Packing and placing skipped an `_upgrade` | Fixed |

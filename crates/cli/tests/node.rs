@@ -243,6 +243,95 @@ fn a_slip_in_a_zone_founds_no_world_and_labels_that_renumber_the_nodes_are_refus
 }
 
 #[test]
+fn an_empty_folder_takes_the_place_of_no_live_node() {
+    let mut cluster = Cluster::start(4);
+    cluster.ids().into_iter().for_each(|id| cluster.kill(id));
+    let port: u16 = cluster.node(1).http.rsplit_once(':').unwrap().1.parse().unwrap();
+    let dir = cluster.dir().join("fleet");
+    fs::create_dir(&dir).unwrap();
+    for (file, hosts) in [("hosts", [1, 2, 3, 4]), ("swapped", [2, 1, 3, 4])] {
+        let lines = hosts
+            .iter()
+            .zip(["a", "a", "b", "b"])
+            .map(|(host, zone)| format!("127.0.0.{host} http={port} zone={zone}\n"));
+        fs::write(dir.join(file), String::from_iter(lines)).unwrap();
+    }
+    let node = |words: &str| in_dir(&dir, &format!("node {words} --credentials keys --plaintext"));
+    let start = |host: u8| {
+        let mut command = node(&format!("--host 127.0.0.{host} --hosts hosts --dir data-{host}"));
+        KillOnDrop(command.stderr(Stdio::null()).spawn().unwrap())
+    };
+    let succeeds = |words: &str| in_dir(&dir, words).output().unwrap().status.success();
+    assert!(succeeds("credentials keys"));
+    assert!(succeeds("cluster-file --hosts hosts --credentials keys --plaintext --out cluster.json"));
+    // The zones make the second line node 3.
+    let [second, others @ ..] = [2, 1, 3, 4].map(start);
+    assert!(succeeds("found --cluster cluster.json"));
+    assert!(
+        fs::read_dir(dir.join("data-2")).unwrap().any(|it| it
+            .unwrap()
+            .file_name()
+            .to_str()
+            .unwrap()
+            .contains("node-3-of"))
+    );
+
+    drop(second);
+    fs::write(dir.join("named"), fs::read_to_string(dir.join("hosts")).unwrap().replace("127.0.0.1", "localhost"))
+        .unwrap();
+    let complaints = [
+        ("--host 127.0.0.2 --hosts swapped", "of this world, but the hosts file now makes it node"),
+        ("--id 1 --hosts named --bind 127.0.0.2", "another process answers at the node's address"),
+    ];
+    for (number, (words, complaint)) in complaints.into_iter().enumerate() {
+        // A machine that is slow to answer is not waited for, and the node then runs.
+        wait_for("the refusal", || {
+            let mut child =
+                KillOnDrop(node(&format!("{words} --dir new-{number}")).stderr(Stdio::piped()).spawn().unwrap());
+            let mut lines = BufReader::new(child.0.stderr.take().unwrap()).lines().map_while(Result::ok);
+            let last = lines.find(|line| line.contains(complaint) || line.contains("started"));
+            drop(child);
+            fs::remove_dir_all(dir.join(format!("new-{number}"))).unwrap();
+            last.filter(|line| line.contains(complaint))
+        });
+    }
+    wait_for("a write", || succeeds("spawn ada --cluster cluster.json").then_some(()));
+    others.into_iter().for_each(|mut node| assert!(node.0.try_wait().unwrap().is_none()));
+}
+
+#[test]
+fn a_renewal_takes_names_at_a_repeated_first_step_and_refuses_them_later() {
+    let dir = tempfile::tempdir().unwrap();
+    let credentials = |words: &str| in_dir(dir.path(), &format!("credentials keys {words}"));
+    let take = |words: &str| assert!(credentials(words).output().unwrap().status.success(), "{words}");
+    take("--name old.example.net");
+    take("--renew --step 1 --name [::2]");
+    (0..2).for_each(|_| take("--renew --step 1 --name new.example.net --drop-name old.example.net"));
+    take("--renew --step 1");
+    assert!(refusal(&mut credentials("--renew --step 2 --name late.example.net")).contains("only --step 1"));
+    ["--renew --step 2 --name [::2]", "--renew --step 3", "--renew --step 3"].into_iter().for_each(take);
+    let keys = lanternfall_server::credentials::Credentials::read(&dir.path().join("keys")).unwrap();
+    assert_eq!(Vec::from_iter(keys.certified_names().unwrap()), ["::2", "new.example.net"]);
+}
+
+#[test]
+fn a_cluster_file_that_is_written_again_keeps_its_joiners() {
+    let dir = tempfile::tempdir().unwrap();
+    let run = |words: &str| assert!(in_dir(dir.path(), words).output().unwrap().status.success(), "{words}");
+    fs::write(dir.path().join("hosts"), String::from_iter((1..=4).map(|host| format!("127.0.0.{host}\n")))).unwrap();
+    let (write, path) =
+        ("cluster-file --hosts hosts --credentials keys --out cluster.json", dir.path().join("cluster.json"));
+    ["credentials keys", write].into_iter().for_each(run);
+    let mut file = ClusterFile::read(&path).unwrap();
+    file.nodes.push(lanternfall_client::ClusterNode { id: 5, ..file.nodes[0].clone() });
+    fs::write(&path, serde_json::to_string(&file).unwrap()).unwrap();
+    ["credentials keys --renew --step 1", write].into_iter().for_each(run);
+    let renewed = ClusterFile::read(&path).unwrap();
+    assert_eq!(Vec::from_iter(renewed.nodes.iter().map(|node| node.id)), [1, 2, 3, 4, 5]);
+    assert_ne!(renewed.ca, file.ca);
+}
+
+#[test]
 fn a_renewal_keeps_the_certificates_names_and_rolls_while_the_world_takes_writes() {
     let mut cluster = Cluster::start_with(&["--nodes", "4", "--shards-per-node", "1", "--tls"]);
     let keys = cluster.dir().join("credentials");

@@ -32,11 +32,27 @@ fn next(file: &str) -> String {
     format!("{NEXT}{file}")
 }
 
+/// As `certified_names` would give them.
+pub fn as_certified<'a>(names: impl IntoIterator<Item = &'a String>) -> BTreeSet<String> {
+    let names = names.into_iter().map(|name| name.trim_matches(['[', ']']));
+    let names = names.map(|name| name.parse::<IpAddr>().map_or_else(|_| name.into(), |address| address.to_string()));
+    names.filter(|name| !FIXED_NAMES.contains(&name.as_str())).collect()
+}
+
 impl Credentials {
     /// The names in the nodes' certificate, beside those that all have.
     pub fn certified_names(&self) -> Result<BTreeSet<String>> {
+        self.names_in(CERTIFICATE_FILE)
+    }
+
+    /// The same for the certificate that a rolling renewal has made, if one has begun.
+    pub fn next_names(&self) -> Result<Option<BTreeSet<String>>> {
+        self.path(&next(CA_FILE)).exists().then(|| self.names_in(&next(CERTIFICATE_FILE))).transpose()
+    }
+
+    fn names_in(&self, file: &str) -> Result<BTreeSet<String>> {
         let read = || -> Result<BTreeSet<String>> {
-            let (_, pem) = parse_x509_pem(self.read_text(CERTIFICATE_FILE)?.as_bytes()).ok().context("it is no PEM")?;
+            let (_, pem) = parse_x509_pem(self.read_text(file)?.as_bytes()).ok().context("it is no PEM")?;
             let certificate = pem.parse_x509()?;
             let names = certificate.subject_alternative_name()?.into_iter().flat_map(|it| &it.value.general_names);
             let text = |name: &GeneralName| match *name {
@@ -49,7 +65,7 @@ impl Credentials {
             };
             Ok(names.filter_map(text).filter(|name| !FIXED_NAMES.contains(&name.as_str())).collect())
         };
-        let path = self.path(CERTIFICATE_FILE);
+        let path = self.path(file);
         read().with_context(|| format!("cannot read the names in {}", path.display()))
     }
 
@@ -72,10 +88,14 @@ impl Credentials {
         let has_begun = self.path(&next(CA_FILE)).exists();
         let is_in_use = |file| anyhow::Ok(self.read_text(file)? == self.read_text(&next(file))?);
         let shows_new = has_begun && is_in_use(CERTIFICATE_FILE)?;
+        let has_names =
+            || anyhow::Ok(self.next_names()?.map_or_else(|| self.certified_names(), Ok)? == as_certified(names));
         match step {
+            Step::ShowNew | Step::TrustOnlyNew if !has_names()? => bail!("only --step 1 changes the names"),
             Step::TrustBoth => {
                 ensure!(!shows_new, "a renewal has passed step 2: finish it with --step 3 first");
-                if !has_begun {
+                if !has_begun || !has_names()? {
+                    self.remove_next()?;
                     self.issue(names, NEXT)?;
                 }
                 let (trusted, new) = (self.authority()?, self.read_text(&next(CA_FILE))?);

@@ -112,6 +112,17 @@ impl Hosts {
         place.with_context(|| format!("there is no node {node}: the hosts file has nodes 1 to {}", self.places.len()))
     }
 
+    /// The id of a host's only node.
+    pub fn node_of(&self, host: &str) -> Result<NodeId> {
+        match Vec::from_iter(self.places().filter(|(_, place)| place.host == host).map(|(id, _)| id))[..] {
+            [id] => Ok(id),
+            [] => bail!("the hosts file lists no host {host:?}"),
+            ref ids => {
+                bail!("host {host:?} has the nodes {ids:?}: name one with --id, or run all with `lanternfall host`")
+            }
+        }
+    }
+
     /// Whether no other node uses this one's switch.
     pub fn is_alone(&self, place: &Place) -> bool {
         self.places.iter().all(|other| other == place || (&other.host, other.port) != (&place.host, place.port))

@@ -54,12 +54,16 @@ pub fn run(args: Args) -> Result<()> {
 
 fn renew(args: &Args, mut names: BTreeSet<String>) -> Result<()> {
     let (credentials, dir) = (Credentials::read(&args.dir)?, args.dir.display());
-    if args.dir.join(CERTIFICATE_FILE).exists() {
-        names.extend(credentials.certified_names()?);
-    }
+    let has_certificate = args.dir.join(CERTIFICATE_FILE).exists();
+    let present = if has_certificate { credentials.certified_names()? } else { BTreeSet::new() };
+    names.extend(credentials.next_names()?.unwrap_or_else(|| present.clone()));
     let step = args.step.map(|number| STEPS[usize::from(number) - 1]);
-    for name in args.drop_name.iter().filter(|_| matches!(step, None | Some(Step::TrustBoth))) {
-        ensure!(names.remove(name), "the certificate has no name {name:?} to drop");
+    for name in &args.drop_name {
+        let is_late = !matches!(step, None | Some(Step::TrustBoth));
+        ensure!(
+            names.remove(name) || present.contains(name) || is_late,
+            "the certificate has no name {name:?} to drop"
+        );
     }
     let names = Vec::from_iter(names);
     match step {

@@ -5,7 +5,7 @@ use super::settings::{Founding, HOSTS_HELP, Tuning, node_dir};
 use crate::everyday::tokens::{is_live, is_operators};
 use crate::terminal::{say, warn};
 use anyhow::{Result, bail, ensure};
-use lanternfall_client::ClusterFile;
+use lanternfall_client::{ClusterFile, ClusterNode};
 use lanternfall_server::{
     Folder, KEEP_THE_DEAL, check_ids,
     credentials::Credentials,
@@ -142,6 +142,12 @@ pub fn run_cluster_file(args: ClusterFileArgs) -> Result<()> {
         ));
         cluster.token = token;
     }
+    let tokens = Credentials::read(&args.founding.security.credentials)?.tokens();
+    if let Ok(earlier) = ClusterFile::read(path)
+        && tokens.check(&earlier.token).is_ok()
+    {
+        keep_nodes(&mut cluster, earlier.nodes);
+    }
     if let Ok(earlier) = ClusterFile::read(path)
         && earlier.token != cluster.token
         && is_operators(path)?
@@ -153,4 +159,17 @@ pub fn run_cluster_file(args: ClusterFileArgs) -> Result<()> {
         );
     }
     write_private(path, &(serde_json::to_string_pretty(&cluster)? + "\n"))
+}
+
+/// The hosts file lists only the founders, and `drain` has kept the earlier file up to date. A founder that this lacks is left out
+/// only while the others answer, since the credentials may now be for a new world.
+fn keep_nodes(cluster: &mut ClusterFile, earlier: Vec<ClusterNode>) {
+    let has = |nodes: &[ClusterNode], node: &ClusterNode| nodes.iter().any(|other| other.id == node.id);
+    let joiners = Vec::from_iter(earlier.iter().filter(|node| !has(&cluster.nodes, node)).cloned());
+    cluster.nodes.extend(joiners);
+    let mut kept = cluster.clone();
+    kept.nodes.retain(|node| has(&earlier, node));
+    if kept.nodes.len() < cluster.nodes.len() && is_live(kept.clone(), ANSWER_TIMEOUT) == Some(true) {
+        *cluster = kept;
+    }
 }

@@ -14,12 +14,15 @@ const SNAPSHOT_KIB: u32 = 8 << 10;
 #[derive(clap::Args)]
 pub struct Args {
     /// Which node of the hosts file this is, from 1. `lanternfall cluster-file` lists them
-    #[arg(long, requires = "hosts", required_unless_present = "join")]
+    #[arg(long, group = "founder", requires = "hosts", required_unless_present_any = ["join", "host"])]
     id: Option<NodeId>,
-    #[arg(long, value_name = "FILE", help = HOSTS_HELP, requires = "id")]
+    /// Instead of --id, run the one node that the hosts file puts on this host. With zones, ids do not follow the lines
+    #[arg(long, value_name = "NAME", group = "founder", requires = "hosts")]
+    host: Option<String>,
+    #[arg(long, value_name = "FILE", help = HOSTS_HELP, requires = "founder")]
     hosts: Option<PathBuf>,
     /// Instead of founding a cluster, join a running one through any of these machines' binary addresses
-    #[arg(long, value_name = "HOST:PORT", value_delimiter = ',', requires = "at", conflicts_with = "id")]
+    #[arg(long, value_name = "HOST:PORT", value_delimiter = ',', requires = "at", conflicts_with = "founder")]
     join: Vec<String>,
     /// Where others reach the joining node, as a line of a hosts file: "10.0.0.9 zone=east"
     #[arg(long, value_name = "LINE", requires = "join")]
@@ -51,9 +54,11 @@ pub fn run(args: Args) -> Result<()> {
     let Args { founding, tuning, process, .. } = &args;
     process.begin();
     let tls = !founding.security.plaintext;
-    let (place, origin, is_alone) = match args.id.zip(args.hosts.as_ref()) {
-        Some((node, hosts)) => {
+    let (place, origin, is_alone) = match &args.hosts {
+        Some(hosts) => {
             let hosts = Hosts::read(hosts)?;
+            let by_host = args.host.as_ref().map(|host| hosts.node_of(host)).transpose()?;
+            let node = args.id.or(by_host).expect("clap requires --id or --host");
             let founding = hosts.founding(founding.shards_per_node, founding.cell_size, tls)?;
             let place = hosts.place(node)?;
             (place.clone(), Origin::Founder { node, founding }, hosts.is_alone(place))
