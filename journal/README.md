@@ -31,7 +31,7 @@ One page for each design decision: the problem, the options with their numbers, 
 - [Followers tell the next party](forwarding.md): measured, and not landed
 - [Early answers](early-answers.md) and [fewer legs](fewer-legs.md)
 - [Backups](backup.md), and [at the world's size](logged-cut.md)
-- [The archive](archive.md): how a shard knows what has changed, and how parts keep in step
+- [The archive](archive.md): how a shard knows what has changed, and how parts keep in step, and [what it knows of itself](archive-identity.md)
 - [Mending, reverting and erasing](mending.md)
 
 ## Handlers

@@ -42,3 +42,20 @@ History as files that never change would suit `rclone`, which skips a file that 
 
 An erasure could record its time, but a backup and an erasure can be dated by different clocks. Versions cannot disagree: an avatar's version is its shard's revision, and each backup has that revision.
 A life is compared by its 32 bits, and not turned into the version at which the avatar was made. That version is wrong for an avatar that has outlived four billion changes of its shard.
+
+## The drill
+
+`http/random_drill` runs the commands in a seeded order on real processes, 60 steps to a seed. Each rule was taken out in turn, and the three seeds of CI were run.
+
+| Taken out | Seeds that failed |
+|---|---|
+| The folder's own days | 3 |
+| The cluster's clock in pruning | 2 |
+| The version in an erasure | 2 |
+| The life in an erasure | 2, and none before the drill gave names to new players just before an erasure |
+| The life in `revert` | 2 |
+| Closing an object for several writes | 3, and none before the drill damaged a large store just before a revert |
+| `audit`'s reasons for doubt | 3 |
+
+The other five rows are from before those two changes. Seeds 0 to 11 pass. The drill found [bug 11219](bugs/11219-a-killed-revert-leaves-a-new-object-half-made.md).
+Its world is quiet while a command runs, and has no handlers that wait, so races and unfinished starts are left to the other tests. Seeds of the simulator never fill a shard's ring of history, so a story has the case of two archives.

@@ -634,6 +634,26 @@ Up to 94 they are the bugs of 62b93f0, ranked within their kinds. Those from 100
 | [9900](9900-a-call-behind-a-reader-is-passed.md) | A client's event with no avatar is passed by its later ones, while a reader keeps its call back | Fixed |
 | [10000](10000-a-call-sees-a-clients-events-out-of-order.md) | Another object's call saw a client's later event without its earlier one | Fixed |
 | [10001](10001-an-avatars-later-event-starts-a-handler-early.md) | An avatar's later event started another handler before its earlier event had written | Fixed |
+| [11200](11200-one-run-prunes-a-years-archive.md) | One run without `--keep-days` cut a year's archive to 30 days | Fixed |
+| [11201](11201-the-archivers-clock-prunes-and-dates.md) | The archiver's own clock pruned the archive, and dated its backups | Fixed |
+| [11202](11202-a-second-archive-makes-a-gap.md) | A second archive took the first one's history | Fixed |
+| [11203](11203-nothing-can-be-restored-and-no-alert-fires.md) | An archive with no backup raised no alert | Fixed |
+| [11204](11204-a-vanished-folder-looks-fresh.md) | An archiver whose folder had gone saved backups that nothing could read | Fixed |
+| [11205](11205-followers-hang-after-a-renewal.md) | The archiver and `feed --follow` stopped for good at a renewal of the certificates | Fixed |
+| [11206](11206-a-full-archive-never-prunes.md) | An archive on a full disk never pruned | Fixed |
+| [11207](11207-minutes-are-read-as-an-offset.md) | `--at 2027-01-10T08-15` meant 23:00 | Fixed |
+| [11208](11208-audit-succeeds-without-some-rows.md) | `audit` exited with 0 although rows were missing, and refused a live copy | Fixed |
+| [11209](11209-audit-loses-a-repainted-item.md) | `audit` lost an item that had been packed before | Fixed |
+| [11210](11210-an-increment-rests-on-a-damaged-backup.md) | `archive` reported an increment that could not be restored | Fixed |
+| [11211](11211-an-erasure-hits-another-world-or-life.md) | An erasure hit another world's player, and one who had come back | Fixed |
+| [11212](11212-a-restore-brings-back-an-erased-players-data.md) | A restore brought back an erased player's handler, failures and things | Fixed |
+| [11213](11213-erase-reports-what-it-has-not-done.md) | `erase` left failures, took a display name for a player, and could not pass a sleeping handler | Fixed |
+| [11214](11214-a-part-succeeds-in-a-closed-world.md) | A restore's part succeeded although the world never opened | Fixed |
+| [11215](11215-a-restore-in-parts-lifts-a-suspension.md) | A restore in parts with `--keep-tokens` lifted a suspension | Fixed |
+| [11216](11216-a-new-world-replaces-the-only-backup.md) | A backup of a new, empty world replaced the lost world's only backup | Fixed |
+| [11217](11217-zeros-crash-a-restore.md) | A backup that ended in zeros made `restore` and `export` abort | Fixed |
+| [11218](11218-ordinary-folders-and-files-are-refused.md) | A share without modes, and a cursor with a byte order mark, were refused | Fixed |
+| [11219](11219-a-killed-revert-leaves-a-new-object-half-made.md) | A killed `revert` leaves an object that it was making again without its stores | Open |
 | [10500](10500-a-half-restored-world-serves.md) | A world that was half restored from a file served clients | Fixed |
 | [10501](10501-ten-faults-of-the-console.md) | The console lost its reader's place, hid saved failures, and refused unclearly | Fixed |
 | [10400](10400-a-full-queue-at-one-object-passes-for-heat.md) | A full queue at one object made a lightly loaded node lend a shard | Fixed |

@@ -417,3 +417,19 @@ fn an_archive_can_be_on_a_share_without_modes_if_that_is_private() {
     let output = on_share();
     assert!(output.status.success() || messages(&output).contains("private"), "{output:?}");
 }
+
+#[test]
+fn the_archive_grows_old_if_its_backups_go_on_and_its_history_does_not() {
+    let (cluster, dir, clock) = start_at(-2 * HOUR_S);
+    let archiver = Archiver::start(&cluster, &dir, &["--increment-every-s", "1"]);
+    archiver.unread_backup();
+    wait_for("the first row", || try_audit(&dir, &["--object", "ada"]).status.success().then_some(()));
+    // The next hour's file cannot be begun without a new list.
+    let list = dir.join("cursors/1-of-1.files.json.zst");
+    fs::remove_file(&list).and_then(|()| fs::create_dir(&list)).unwrap();
+    clock.set(0);
+    (0..2).for_each(|_| _ = archiver.next_backup());
+    assert!(world::metric(&cluster, AGE) > HOUR_S as f64);
+    fs::remove_dir(&list).unwrap();
+    wait_for("the alert to end", || (world::metric(&cluster, AGE) < HOUR_S as f64).then_some(()));
+}

@@ -40,6 +40,7 @@ mod objects;
 mod openapi;
 mod presence;
 mod privacy;
+mod random_drill;
 mod regions;
 mod restores;
 mod reverts;

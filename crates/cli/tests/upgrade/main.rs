@@ -278,6 +278,27 @@ fn every_released_versions_archive_has_its_trades() {
     }
 }
 
+#[test]
+fn an_archiver_goes_on_in_every_released_versions_archive_and_prunes_nothing_by_a_default() {
+    for (folder, _) in releases().filter(|(folder, _)| folder.path().join(ARCHIVE).exists()) {
+        let (dir, cluster) = (folder.path().join(ARCHIVE), Cluster::start_in(folder, &[]));
+        let old_hour = dir.join("history/2020-01-01T00.1-of-1.jsonl");
+        fs::write(&old_hour, "").unwrap();
+        let backups = || fs::read_dir(dir.join("backups")).unwrap().count();
+        let apples = || {
+            let output = lanternfall().arg("audit").arg(&dir).args(["--item", "apple"]).output().unwrap();
+            assert!(output.status.success(), "{output:?}");
+            output.stdout
+        };
+        let (backups_before, apples_before) = (backups(), apples());
+        archive_once(&cluster);
+        wait_for("the finish", || (cluster.request(1, "POST", "/v1/cluster/upgrade", &[], "").0 == 200).then_some(()));
+        archive_once(&cluster);
+        assert!(backups() >= backups_before + 2 && old_hour.exists() && apples().starts_with(&apples_before));
+        assert!(lanternfall().arg("export").arg(&dir).output().unwrap().status.success());
+    }
+}
+
 fn restore_each(saved: &str) {
     let folders: Vec<_> = releases().filter(|(folder, _)| folder.path().join(saved).exists()).collect();
     assert!(!folders.is_empty());
