@@ -20,19 +20,18 @@ fn foreign_header(path: &Path, client: &Client) -> Result<Option<Header>> {
 }
 
 /// Only a world that has been restored since may take the place of another's backup. A file of version 0.4.0 names no world,
-/// and is kept only from an empty one.
+/// so any world that has objects may take its place too.
 pub async fn check(path: &Path, client: &Client, timeout_ms: u32) -> Result<()> {
     let Some(header) = foreign_header(path, client)? else { return Ok(()) };
-    let advice = "restore it first, or name another file";
-    if header.world.is_none() {
-        let is_empty = patiently(PATIENCE, async || count(client, timeout_ms).await).await? == 0;
-        ensure!(!is_empty, "this world is empty, and {} may be another's backup: {advice}", path.display());
-        return Ok(());
-    }
     let mark = patiently(PATIENCE, async || clocks::last_entry(client, &CLAIMED).await).await?;
     // A restore makes the versions leap to the time in microseconds.
-    let is_restored_since = mark.revision / 1_000 + clocks::TOLERANCE_MS >= header.unix_ms as u64;
-    ensure!(is_restored_since, "{} is the backup of another world: {advice}", path.display());
+    if mark.revision / 1_000 + clocks::TOLERANCE_MS >= header.unix_ms as u64 {
+        return Ok(());
+    }
+    let advice = "restore it first, or name another file";
+    ensure!(header.world.is_none(), "{} is the backup of another world: {advice}", path.display());
+    let is_empty = patiently(PATIENCE, async || count(client, timeout_ms).await).await? == 0;
+    ensure!(!is_empty, "this world is empty, and {} may be another's backup: {advice}", path.display());
     Ok(())
 }
 
