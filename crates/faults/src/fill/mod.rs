@@ -26,7 +26,7 @@ const REGIONS: usize = 1_000;
 /// So many requests are under way at once.
 const ROUND: usize = 48;
 /// The nodes are full after so many rounds in a row in which nearly all got `limit`.
-const REFUSED_ROUNDS: usize = 10;
+const REFUSED_ROUNDS: usize = 40;
 const PLAYERS: usize = 100;
 
 #[derive(Clone, Debug, clap::Args)]

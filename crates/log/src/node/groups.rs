@@ -10,19 +10,27 @@ pub struct Load {
     pub owned: usize,
     pub snapshot_bytes: u64,
     pub claimed_bytes: u64,
+    pub coming_bytes: u64,
     pub entry_bytes: u64,
 }
 
 impl Load {
     fn of(group: &Group, cx: &Context) -> Load {
         let (snapshot_bytes, claimed_bytes) = (group.snapshot_bytes(), group.claimed_bytes(&cx.room));
-        Load { owned: group.is_reigning().into(), snapshot_bytes, claimed_bytes, entry_bytes: group.stored_bytes() }
+        Load {
+            owned: group.is_reigning().into(),
+            snapshot_bytes,
+            claimed_bytes,
+            coming_bytes: group.coming_bytes(&cx.room),
+            entry_bytes: group.stored_bytes(),
+        }
     }
 
     fn add(&mut self, other: Load) {
         self.owned += other.owned;
         self.snapshot_bytes += other.snapshot_bytes;
         self.claimed_bytes += other.claimed_bytes;
+        self.coming_bytes += other.coming_bytes;
         self.entry_bytes += other.entry_bytes;
     }
 
@@ -30,6 +38,7 @@ impl Load {
         self.owned -= other.owned;
         self.snapshot_bytes -= other.snapshot_bytes;
         self.claimed_bytes -= other.claimed_bytes;
+        self.coming_bytes -= other.coming_bytes;
         self.entry_bytes -= other.entry_bytes;
     }
 }

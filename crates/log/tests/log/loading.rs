@@ -173,3 +173,26 @@ fn all_backlogs_for_a_dead_member_share_one_bound_and_it_comes_back() {
     sim.settle();
     assert!(sim.check_copies());
 }
+
+/// Bug 11105.
+#[test]
+fn a_node_loads_only_as_many_shards_at_once_as_its_free_memory_could_hold() {
+    const FULL: u64 = 3 << 20;
+    let setup = Setup { nodes: 4, shards: 8, snapshot_bytes: 100_000, load_time: 120 * MS, ..Setup::default() };
+    let mut sim = Sim::settled(1, setup);
+    (0..8).for_each(|shard| sim.process(shard % 4).log.set_members(shard, vec![0, 1, 2, 3]));
+    sim.wait(20 * SECOND, MS, |sim| (0..8).all(|shard| sim.owner(shard) == Some(0)));
+    sim.run_for(3 * SECOND);
+    for id in 1..4 {
+        sim.process(id).log.expect_shards_of(FULL);
+        sim.process(id).log.note_free_memory(FULL + FULL / 2);
+    }
+    sim.kill(0);
+    let mut most = 0;
+    for _ in 0..1_500 {
+        sim.run_for(MS);
+        most = most.max(sim.process(1).lanes[Lane::Load as usize].len());
+    }
+    assert_eq!(most, 2);
+    assert!((0..8).all(|shard| sim.owner(shard).is_some()));
+}

@@ -20,6 +20,8 @@ const SLACK_PERCENT: u64 = 25;
 /// Buffers shrink to keep the heap within the second, and at the third even work that is under way gets no more.
 const HEAP_FOR_BUFFERS_PERCENT: u64 = 80;
 const HEAP_PERCENT: u64 = 90;
+/// Past this part, the node leaves ownerless shards to their other members for a while.
+const HEAP_FOR_SHARDS_PERCENT: u64 = 75;
 
 /// Over all of a node's shards, a creator may have so many times the room for data that stays free.
 const TIMES_FREE: usize = 7;
@@ -162,6 +164,11 @@ impl Bound {
         self.excess = self.excess.min(held.lasting.saturating_sub(bytes));
         (bytes + self.excess).max(held.opened)
     }
+}
+
+/// What a node with this heap can spare for shards that it does not own yet.
+pub fn room_for_shards(heap_bytes: usize, resources: &Resources) -> usize {
+    (FIXED_HEAP_BYTES + resources.percent_of_memory(HEAP_FOR_SHARDS_PERCENT) as usize).saturating_sub(heap_bytes)
 }
 
 /// What a node has measured.
