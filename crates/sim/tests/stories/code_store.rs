@@ -488,3 +488,25 @@ fn an_old_scripts_barred_handlers_are_found_away_from_the_core() {
         cluster.crash(1, Crash::PowerLoss);
     }
 }
+
+/// Bug 11110.
+#[test]
+fn redeploys_of_many_scripts_leave_no_more_whole_code_in_a_shard_than_it_has_room_for() {
+    const BUDGET: usize = 1 << 20;
+    let mut cluster = Cluster::ready(Setup { capacities: Capacities::for_shards_of(BUDGET), ..Setup::new(12, 1) });
+    let region = cluster.id_on(1, "hall");
+    let scripts = Vec::from_iter((0..100).map(|number| format!("lamp{number}")));
+    for script in &scripts {
+        cluster.deploy(script, &source(1)).unwrap();
+        cluster.create(&format!("{region}:{script}"), Some(script), json!({}), &[]).unwrap();
+    }
+    let held = |cluster: &Cluster| cluster.host(1).status().unwrap().gauges.shard_bytes as usize;
+    cluster.run_for(5 * SECOND);
+    let before = held(&cluster);
+    scripts.iter().for_each(|script| drop(cluster.deploy(script, &source(2)).unwrap()));
+    cluster.run_for(5 * SECOND);
+    assert!(held(&cluster) < before + BUDGET / 5, "{before} and {} bytes", held(&cluster));
+    scripts
+        .iter()
+        .for_each(|it| assert_eq!(cluster.event(&format!("{region}:{it}"), "which", json!(null)), Ok(json!(2))));
+}

@@ -2,7 +2,8 @@
 //!
 //! An outline is logged only once a quorum of the shard's voters have said that the code is on their disks. A first use waits for
 //! that. A redeploy and a suspended handler cannot wait, so they log the whole code, which is replaced by its outline once no
-//! handler has needed it for a while.
+//! handler has needed it for a while. That while is short once the shard has much whole code, which then also counts towards the
+//! shares of the creators whose objects run it.
 
 use crate::context::Context;
 use crate::fast_paths::FastPath;
@@ -10,7 +11,7 @@ use crate::ledger::{Effect, code_bytes};
 use crate::owner::Owner;
 use crate::versions::is_deleted;
 use crate::{CodeMessage, KeepTicket};
-use lanternfall_model::{MS, Map, Micros, NodeId, QUORUM, SECOND, Set};
+use lanternfall_model::{MS, Map, Micros, NodeId, OPERATOR, QUORUM, SECOND, Set};
 use lanternfall_script::{CodeKey, Script};
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -21,6 +22,9 @@ const SMALL_CODE_BYTES: usize = 384;
 pub const KEEPING_TIME: Micros = 250 * MS;
 /// A step compresses about this much.
 const SEALED_BYTES_PER_STEP: usize = 256 << 10;
+/// Past this part of the shard's budget, whole code leaves once it has been idle for `CROWDED_LIFE`.
+const ROOM_DIVISOR: usize = 8;
+const CROWDED_LIFE: Micros = 250 * MS;
 /// After a search for unused code, the next waits this long for each kind and handler. So searching takes no measurable time.
 const REST_PER_ROW: Micros = 200;
 
@@ -46,6 +50,7 @@ struct Round {
 struct Logged {
     /// What its kinds hold, so that none of them keeps the code in memory.
     outline: Arc<Script>,
+    bytes: usize,
     needed_at: Micros,
     /// It has been chosen to leave the ledger, and has not been needed since.
     is_leaving: bool,
@@ -58,6 +63,7 @@ pub struct Keeping {
     open: BTreeMap<u64, Round>,
     rounds: u64,
     logged: Map<u128, Logged>,
+    logged_bytes: usize,
     /// When to look at each of those again.
     reviews: VecDeque<(Micros, u128)>,
     leaving: Vec<u128>,
@@ -76,7 +82,7 @@ impl Keeping {
         self.rounds
     }
 
-    /// For code that a first use has had to log whole, since the voters were slow. No handler needs it there.
+    /// For code that a first use or a redeploy has just had to log whole. No handler needs it there.
     pub(super) fn let_leave(&mut self, hash: u128) {
         if let Some(logged) = self.logged.get_mut(&hash) {
             logged.is_leaving = true;
@@ -95,7 +101,9 @@ impl Keeping {
         }
         let logged = self.logged.entry(script.hash).or_insert_with(|| {
             self.reviews.push_back((cx.link.now + cx.link.capacities.idle_code_life, script.hash));
-            Logged { outline: Arc::new(script.outline(0)), needed_at: cx.link.now, is_leaving: false }
+            let bytes = code_bytes(script);
+            self.logged_bytes += bytes;
+            Logged { outline: Arc::new(script.outline(0)), bytes, needed_at: cx.link.now, is_leaving: false }
         });
         logged.outline.clone()
     }
@@ -126,7 +134,7 @@ impl Owner {
     pub(super) fn change_script_row(&mut self, hash: u128, new: Option<Arc<Script>>, cx: &Context) {
         let old = self.books.scripts.get(&hash).and_then(|old| old.outlined());
         self.code.copies.note_use(old, new.as_ref().and_then(|new| new.outlined()));
-        self.code.keeping.logged.remove(&hash);
+        self.code.keeping.logged_bytes -= self.code.keeping.logged.remove(&hash).map_or(0, |logged| logged.bytes);
         self.record(new.map_or(Effect::ForgetScript(hash), Effect::Script), cx);
     }
 
@@ -135,7 +143,42 @@ impl Owner {
         let (keeping, now) = (&self.code.keeping, cx.link.now);
         let has_review = keeping.reviews.front().is_some_and(|(due, _)| now >= *due);
         let has_idle = has_review || self.code.following.has_old_pins(now);
-        now >= keeping.next_search && (keeping.may_have_unused || has_idle)
+        let is_crowded = self.is_crowded_with_code() || !self.memory.budget.code_by_creator.is_empty();
+        now >= keeping.next_search && (keeping.may_have_unused || has_idle || is_crowded)
+    }
+
+    pub(in crate::owner) fn whole_code_bytes(&self) -> usize {
+        self.code.keeping.logged_bytes
+    }
+
+    pub(super) fn is_crowded_with_code(&self) -> bool {
+        self.whole_code_bytes() > self.buffer_bytes(ROOM_DIVISOR)
+    }
+
+    /// Lets the idle code leave early, and tells the budget whose the whole code is. The operator's scripts cost creators nothing.
+    fn relieve_crowding(&mut self, running: &Set<u128>, now: Micros) {
+        self.memory.budget.code_by_creator.clear();
+        if !self.is_crowded_with_code() {
+            return;
+        }
+        let Keeping { logged, leaving, open, .. } = &mut self.code.keeping;
+        // Code whose round has failed is chosen again.
+        let is_at_rest = leaving.is_empty() && open.is_empty();
+        for kind in self.books.kinds.iter() {
+            let Some((code, logged)) = kind.code.and_then(|code| Some((code, logged.get_mut(&code.hash)?))) else {
+                continue;
+            };
+            if kind.is_creators() && kind.creator != OPERATOR {
+                *self.memory.budget.code_by_creator.entry(kind.creator.clone()).or_default() += logged.bytes;
+            }
+            if (is_at_rest || !logged.is_leaving)
+                && now >= logged.needed_at + CROWDED_LIFE
+                && !running.contains(&code.hash)
+            {
+                logged.is_leaving = true;
+                leaving.push(code.hash);
+            }
+        }
     }
 
     /// Forgets the code that no kind uses, and chooses the idle code that is to leave the ledger. `running` has each handler's.
@@ -158,6 +201,7 @@ impl Owner {
             leaving.extend(logged.is_leaving.then_some(hash));
             reviews.push_back((now + life.max(SECOND), hash));
         }
+        self.relieve_crowding(&running, now);
         self.release_old_pins(cx);
     }
 
