@@ -666,6 +666,8 @@ Up to 94 they are the bugs of 62b93f0, ranked within their kinds. Those from 100
 | [11102](11102-watches-take-four-times-their-count.md) | Watches within their quota crashed the cluster | Fixed |
 | [11103](11103-a-slow-reader-crashes-a-node.md) | A slow reader of batches or streams crashed a node | Fixed |
 | [11104](11104-one-creator-locks-out-new-players.md) | One creator filled the reserve, and no player could be made | Fixed |
+| [11105](11105-a-full-node-loads-the-world-after-a-restart.md) | After a restart of all, a full node loaded most of the world, and aborted | Fixed |
+| [11110](11110-redeploys-fill-the-shards.md) | Redeploys filled shards with code that was no one's | Fixed |
 | [11106](11106-a-bad-bit-and-a-split-stop-all-snapshots.md) | A bad bit and a split stopped all of a node's snapshots | Fixed |
 | [11107](11107-one-creator-stops-all-deploys.md) | One creator's deploys kept everyone else from the compiler | Fixed |
 | [11108](11108-a-late-deploy-undoes-a-rollback.md) | A deploy applied after its deadline, and undid a rollback | Fixed |

@@ -5,7 +5,7 @@ use lanternfall_world::Resources;
 use rustix::process::{Resource, getrlimit};
 use sysinfo::{ProcessRefreshKind, ProcessesToUpdate, System};
 
-/// The program, its threads and the switch's buffers.
+/// The program, its threads, the switch's buffers and what the allocator keeps for each size of block.
 const FIXED_BYTES: u64 = 256 << 20;
 /// With less than this beside them, a node could not hold one shard with its reserves and its snapshot.
 const USABLE_BYTES_MIN: u64 = 64 << 20;
@@ -61,7 +61,7 @@ fn check(part: u64) -> anyhow::Result<()> {
 
 /// For the gateway's answers and events that wait for their readers. Some of it is among the fixed bytes.
 pub fn unread_bytes(resources: &Resources) -> usize {
-    (BUFFER_BYTES_MIN + resources.memory_bytes / 12) as usize
+    (BUFFER_BYTES_MIN / 2 + resources.memory_bytes / 12) as usize
 }
 
 /// For each of a switch's eight bounds. They are seldom reached at once.

@@ -141,7 +141,7 @@ fn a_holder_that_does_not_read_has_a_share_of_the_node_and_others_are_served() {
     operator.send("POST /v1/objects/own:book/events/page", "").ok();
     let unread = || metric(&cluster, "lanternfall_http_unread_bytes") / MIB;
     let check = |sockets: Vec<_>| {
-        assert!(unread() < 30.0, "{} MiB", unread());
+        assert!(unread() < 22.0, "{} MiB", unread());
         assert_eq!(
             operator.get("/v1/objects/own:book/stores/page?limit=700")["entries"].as_array().unwrap().len(),
             700
@@ -152,13 +152,13 @@ fn a_holder_that_does_not_read_has_a_share_of_the_node_and_others_are_served() {
 
     let batch = lines((0..10).map(|_| json!({ "method": "GET", "path": page, "timeout_ms": 30_000 })));
     let sockets = Vec::from_iter((0..30).map(|_| leave_unread(&cluster, &wren, "POST /v1/batch", &batch)));
-    wait_for("the share to fill", || (unread() > 20.0).then_some(()));
+    wait_for("the share to fill", || (unread() > 15.0).then_some(()));
     check(sockets);
 
     let watch = |id| leave_unread(&cluster, &wren, &format!("GET {id}/watch?timeout_ms=30000"), "");
     let sockets = Vec::from_iter(ids.iter().map(watch));
     assert!(sockets.iter().all(|(status, _)| *status == 200));
     (0..10).flat_map(|_| &ids).for_each(|id| drop(creator.send(&format!("POST {id}/events/shout"), "").ok()));
-    wait_for("the backlogs to fill", || (unread() > 10.0).then_some(()));
+    wait_for("the backlogs to fill", || (unread() > 7.0).then_some(()));
     check(sockets);
 }

@@ -12,7 +12,7 @@ use crate::{
 use lanternfall_model::{NodeId, SECOND, ShardId};
 use std::io;
 
-/// No further snapshot is taken in while this many bytes are on their way.
+/// No further snapshot is taken in while this many bytes are on their way, or fewer on a small node.
 const RECEIVING_BYTES_MAX: u64 = 48 << 20;
 
 impl<M: Machine> Log<M> {
@@ -95,8 +95,8 @@ impl<M: Machine> Log<M> {
         let current = self.receiving.get(&shard);
         if current.is_none_or(|current| current.id != chunk.file) {
             let others = self.receiving.iter().filter(|(other, _)| **other != shard);
-            let is_full =
-                others.fold(0, |sum, (_, other)| other.reserved_bytes().saturating_add(sum)) >= RECEIVING_BYTES_MAX;
+            let is_full = others.fold(0, |sum, (_, other)| other.reserved_bytes().saturating_add(sum))
+                >= RECEIVING_BYTES_MAX.min(self.entry_bytes_max / 2);
             if is_installing || is_full || current.is_some_and(|current| current.from != from && !current.is_spent()) {
                 let wait = ChunkAck { file: chunk.file, received: 0, question: chunk.offset, done: false };
                 // Only a sender that has stalled and asks is answered, so that it tries again slowly.

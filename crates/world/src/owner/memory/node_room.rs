@@ -13,12 +13,14 @@ use crate::owner::Owner;
 use lanternfall_model::{Map, Micros, Name, OPERATOR, SECOND, fair_part};
 use std::rc::Rc;
 
-/// The heap of a node with no data, with the buffers of its switch and gateway. It lies outside the usable memory.
-const FIXED_HEAP_BYTES: usize = 64 << 20;
+/// The heap of a busy node with no data. It lies outside the usable memory.
+const FIXED_HEAP_BYTES: usize = 16 << 20;
 /// Parts of the usable memory. The heap may exceed the shards' counts by the first before data loses room.
-const SLACK_PERCENT: u64 = 25;
+const SLACK_PERCENT: u64 = 20;
+/// An excess counts once it has lasted for one or two of these, so that a snapshot or a burst refuses no data.
+const OVERRUN_WINDOW: Micros = 2 * SECOND;
 /// Buffers shrink to keep the heap within the second, and at the third even work that is under way gets no more.
-const HEAP_FOR_BUFFERS_PERCENT: u64 = 80;
+const HEAP_FOR_BUFFERS_PERCENT: u64 = 75;
 const HEAP_PERCENT: u64 = 90;
 /// Past this part, the node leaves ownerless shards to their other members for a while.
 const HEAP_FOR_SHARDS_PERCENT: u64 = 75;
@@ -132,6 +134,9 @@ pub struct NodeBounds {
     under_way: Bound,
     /// What the heap has beyond the counts and the slack.
     overrun: usize,
+    /// The least of that in the last window and in this one, which ends then.
+    least_overruns: [usize; 2],
+    window_end: Micros,
     creators: Rc<Map<Name, usize>>,
 }
 
@@ -180,6 +185,7 @@ pub struct Census {
     pub buffers: Vec<usize>,
     /// It is 0 in a simulation.
     pub heap_bytes: usize,
+    pub now: Micros,
 }
 
 impl NodeBounds {
@@ -196,10 +202,19 @@ impl NodeBounds {
         self.creators = sums.into();
     }
 
+    fn follow_overrun(&mut self, bytes: usize, now: Micros) {
+        let [last, this] = self.least_overruns;
+        self.least_overruns = if now < self.window_end { [last, this.min(bytes)] } else { [this, bytes] };
+        if now >= self.window_end {
+            self.window_end = now + OVERRUN_WINDOW;
+        }
+        self.overrun = self.least_overruns[0].min(self.least_overruns[1]);
+    }
+
     /// The rooms of the shards that the map gives this node, and of those that it has inherited.
     pub fn follow(
         &mut self,
-        Census { own, whole, buffers, heap_bytes }: Census,
+        Census { own, whole, buffers, heap_bytes, now }: Census,
         resources: &Resources,
     ) -> [NodeRoom; 2] {
         let [data, reserve, inherited] =
@@ -207,7 +222,7 @@ impl NodeBounds {
         let with_avatars = resources.own_bytes() as usize - reserve;
         let (heap_bytes, part) =
             (heap_bytes.saturating_sub(FIXED_HEAP_BYTES), |it| resources.percent_of_memory(it) as usize);
-        self.overrun = heap_bytes.saturating_sub(whole.all + part(SLACK_PERCENT));
+        self.follow_overrun(heap_bytes.saturating_sub(whole.all + part(SLACK_PERCENT)), now);
         let heap = part(HEAP_PERCENT).saturating_sub(heap_bytes);
         let beside_buffers = heap_bytes.saturating_sub(buffers.iter().sum());
         let for_buffers =
@@ -279,5 +294,38 @@ impl Owner {
             self.memory.weights = Weights { creators, lasting, due: now + WEIGHING_INTERVAL };
         }
         is_due
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const MIB: usize = 1 << 20;
+
+    /// For a node of 1,000 MiB, whose shards count 100.
+    fn room(bounds: &mut NodeBounds, heap_mib: usize, buffers: Vec<usize>, seconds: u64) -> NodeRoom {
+        let own = Held { lasting: 100 * MIB, all: 100 * MIB, ..Held::default() };
+        let census =
+            Census { own, whole: own, buffers, heap_bytes: FIXED_HEAP_BYTES + heap_mib * MIB, now: seconds * SECOND };
+        let [room, _] = bounds.follow(census, &Resources::of(1_000 << 20, 33 << 20));
+        room
+    }
+
+    #[test]
+    fn memory_that_no_one_counts_takes_the_room_for_data_once_it_lasts_and_leaves_the_avatars_theirs() {
+        let bounds = &mut NodeBounds::default();
+        let rooms = [(300, 0), (700, 1), (700, 2), (700, 4), (400, 5), (900, 5)]
+            .map(|(heap, at)| room(bounds, heap, Vec::new(), at));
+        assert_eq!(rooms.each_ref().map(|room| room.data / MIB), [250, 250, 250, 0, 150, 150]);
+        assert_eq!((rooms[3].operators_data / MIB, rooms[5].all), (70, 0));
+    }
+
+    #[test]
+    fn buffers_of_many_shards_share_a_tenth_and_a_lone_large_one_has_what_they_leave() {
+        let bounds = &mut NodeBounds::default();
+        assert_eq!(room(bounds, 0, vec![8 * MIB; 4], 0).buffer, usize::MAX);
+        assert_eq!(room(bounds, 0, vec![8 * MIB; 100], 0).buffer, MIB);
+        assert_eq!(room(bounds, 0, [vec![MIB / 2; 50], vec![40 * MIB]].concat(), 0).buffer, 50 * MIB);
     }
 }
