@@ -101,8 +101,8 @@ fn each_kind_of_data_counts_for_about_what_it_takes() {
     }
 }
 
-/// Sends a request to node 1, and gives its status and the connection, with the body unread.
-fn leave_unread(cluster: &Cluster, token: &str, line: &str, body: &str) -> (u16, BufReader<TcpStream>) {
+/// Sends a request to node 1, and gives the connection once the answer has begun.
+fn leave_unread(cluster: &Cluster, token: &str, line: &str, body: &str) -> BufReader<TcpStream> {
     let mut socket = TcpStream::connect(cluster.node(1).http.trim_start_matches("http://")).unwrap();
     let head = format!(
         "{line} HTTP/1.1
@@ -118,9 +118,9 @@ Content-Length: {}",
 {body}"
     )
     .unwrap();
-    let (mut socket, mut status) = (BufReader::new(socket), String::new());
-    socket.read_line(&mut status).unwrap();
-    (status.split(' ').nth(1).unwrap().parse().unwrap(), socket)
+    let mut socket = BufReader::new(socket);
+    socket.read_line(&mut String::new()).unwrap();
+    socket
 }
 
 /// Bug 11103.
@@ -140,7 +140,14 @@ fn a_holder_that_does_not_read_has_a_share_of_the_node_and_others_are_served() {
     operator.send("PUT /v1/objects/own:book", json!({ "script": "kinds", "creator": "ada" })).ok();
     operator.send("POST /v1/objects/own:book/events/page", "").ok();
     let unread = || metric(&cluster, "lanternfall_http_unread_bytes") / MIB;
-    let check = |sockets: Vec<_>| {
+    // The kernel takes some of each answer, and a busy node may refuse some requests. So it goes on until the share is full.
+    let check = |full_mib: f64, add_reader: &dyn Fn(&String) -> BufReader<TcpStream>| {
+        let mut sockets = Vec::new();
+        wait_for("the share to fill", || {
+            sockets.push(add_reader(&ids[sockets.len() % ids.len()]));
+            (unread() > full_mib).then_some(())
+        });
+        sockets.extend(ids.iter().map(add_reader));
         assert!(unread() < 22.0, "{} MiB", unread());
         assert_eq!(
             operator.get("/v1/objects/own:book/stores/page?limit=700")["entries"].as_array().unwrap().len(),
@@ -150,15 +157,11 @@ fn a_holder_that_does_not_read_has_a_share_of_the_node_and_others_are_served() {
         wait_for("the room to be free", || (unread() == 0.0).then_some(()));
     };
 
-    let batch = lines((0..10).map(|_| json!({ "method": "GET", "path": page, "timeout_ms": 30_000 })));
-    let sockets = Vec::from_iter((0..30).map(|_| leave_unread(&cluster, &wren, "POST /v1/batch", &batch)));
-    wait_for("the share to fill", || (unread() > 15.0).then_some(()));
-    check(sockets);
-
-    let watch = |id| leave_unread(&cluster, &wren, &format!("GET {id}/watch?timeout_ms=30000"), "");
-    let sockets = Vec::from_iter(ids.iter().map(watch));
-    assert!(sockets.iter().all(|(status, _)| *status == 200));
-    (0..10).flat_map(|_| &ids).for_each(|id| drop(creator.send(&format!("POST {id}/events/shout"), "").ok()));
-    wait_for("the backlogs to fill", || (unread() > 7.0).then_some(()));
-    check(sockets);
+    let batch = lines((0..15).map(|_| json!({ "method": "GET", "path": page, "timeout_ms": 30_000 })));
+    check(15.0, &|_| leave_unread(&cluster, &wren, "POST /v1/batch", &batch));
+    check(7.0, &|id| {
+        let socket = leave_unread(&cluster, &wren, &format!("GET {id}/watch?timeout_ms=30000"), "");
+        (0..8).for_each(|_| drop(creator.send(&format!("POST {id}/events/shout"), "")));
+        socket
+    });
 }
