@@ -14,7 +14,7 @@ A large shard loads no sooner than its failover ends.
 
 **Tests.** `stories/outages.rs`, and the input `promises/call-to-a-dead-shard-delays-the-next-event`.
 
-**The input still fails in about one run of ten, for another cause.** It pauses two machines, and its client links to two. If those are the same, all of the client's requests wait 1.4 s, until it has found that it is stranded.
+The input then still failed in about one run of ten, for [another cause](11428-two-paused-machines-stall-a-client.md).
 All slow runs whose links were looked at had both. With the first link forced to one of them, the input's control, which calls no failed shard, was slow in 4 runs of 20.
 A sweep of 60 moments for the pause found no wait over 151 ms in the simulator.
 

@@ -664,6 +664,40 @@ Up to 94 they are the bugs of 62b93f0, ranked within their kinds. Those from 100
 | [11100](11100-a-dead-nodes-backlog-crashes-the-others.md) | The log's backlogs for a dead node crashed the others | Fixed |
 | [11101](11101-small-nodes-overrate-their-memory.md) | A small node believed that it had 480 MiB of usable memory | Fixed |
 | [11102](11102-watches-take-four-times-their-count.md) | Watches within their quota crashed the cluster | Fixed |
+| [11400](11400-refused-handshake-is-called-final.md) | A refused handshake was called a request's final outcome | Fixed |
+| [11401](11401-cancelled-change-is-called-refused.md) | Python called a cancelled change refused | Fixed |
+| [11402](11402-frame-is-resent-with-other-args.md) | Python resent a frame's event with other arguments | Fixed |
+| [11403](11403-client-writes-to-another-world.md) | A client wrote to a rehearsal's world | Fixed |
+| [11404](11404-batch-runs-a-write-after-later-ones.md) | A batch ran a write after later ones | Fixed |
+| [11405](11405-overlapping-calls-change-places.md) | Overlapping calls changed places in Python and TypeScript | Fixed |
+| [11406](11406-late-frame-swaps-events.md) | A late frame swapped an avatar's events | Fixed |
+| [11407](11407-watched-thing-loses-its-owner.md) | A watched thing lost its owner | Fixed |
+| [11408](11408-field-named-like-a-vector-breaks-a-watch.md) | A field named `$vector` broke a watch | Fixed |
+| [11409](11409-second-watch-begins-with-an-old-view.md) | A second watch began with an old view | Fixed |
+| [11410](11410-dispose-drops-the-last-saves.md) | `Dispose` dropped the last saves | Fixed |
+| [11411](11411-long-quoted-key-pays-twice.md) | A long key paid twice, with and without quotes | Fixed |
+| [11412](11412-slow-call-sends-all-to-a-dead-node.md) | One slow call sent all others to a dead node | Fixed |
+| [11413](11413-late-emit-passes-after-a-split.md) | A late emit was passed with no warning after a split | Fixed |
+| [11414](11414-sleeping-handlers-get-frames-refused.md) | Sleeping handlers got frames refused | Fixed |
+| [11415](11415-dead-shards-refuse-bystanders-in-c.md) | Dead shards made the C library refuse bystanders | Fixed |
+| [11416](11416-log-reader-misses-lines.md) | A reader of logs missed lines after a clock was mended | Fixed |
+| [11417](11417-crowded-stream-omits-avatars.md) | A crowded region's stream had room, and left avatars out | Fixed |
+| [11418](11418-restarted-game-server-has-frames-refused.md) | A restarted game server had its frames refused | Fixed |
+| [11419](11419-each-caller-checks-the-format.md) | Each caller checked the format, and each got it wrong | Fixed |
+| [11420](11420-c-library-takes-the-games-float-settings.md) | The C library took its game's settings for floating point | Fixed |
+| [11421](11421-large-number-refuses-a-batch.md) | One large number refused a whole batch | Fixed |
+| [11422](11422-edit-brings-back-an-undone-module.md) | An edit after a rollback brought the bad module back | Fixed |
+| [11423](11423-forked-child-hangs.md) | A forked child hung in `lf_poll` | Fixed |
+| [11424](11424-a-load-cannot-go-on-without-its-bad-object.md) | A load cannot go on without its bad object | Open |
+| [11425](11425-console-clears-another-entry.md) | The console cleared another failure than was aimed at | Fixed |
+| [11426](11426-console-faults-of-0.4.0.md) | Ten smaller faults of the console | Fixed |
+| [11427](11427-new-changes-expire-after-a-restore.md) | New changes expired after a restore | Fixed |
+| [11428](11428-two-paused-machines-stall-a-client.md) | Two paused machines stalled all of a client's requests | Fixed |
+| [11430](11430-leads-of-the-clients.md) | Three leads of the clients' tester | Fixed |
+| [11431](11431-gateways-calls-have-no-order-at-the-owner.md) | A batch's later call passed one that waited at the owner | Fixed |
+| [11432](11432-creators-sleepers-time-out-others.md) | One creator's sleeping calls timed out a game server's | Fixed |
+| [11433](11433-proxy-reads-another-store-key.md) | A proxy's path read another key of a store | Partly fixed |
+| [11434](11434-a-late-write-passes-a-later-one.md) | A write that had timed out undid a later one | Fixed |
 | [11103](11103-a-slow-reader-crashes-a-node.md) | A slow reader of batches or streams crashed a node | Fixed |
 | [11104](11104-one-creator-locks-out-new-players.md) | One creator filled the reserve, and no player could be made | Fixed |
 | [11105](11105-a-full-node-loads-the-world-after-a-restart.md) | After a restart of all, a full node loaded most of the world, and aborted | Fixed |

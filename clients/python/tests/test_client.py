@@ -18,6 +18,7 @@ from lanternfall.blocking import finish
 
 from .cluster import PROGRAM, REPOSITORY, Cluster, answer_losing_proxy, running_cluster
 from .insides import prefer
+from .known_bug import known_bug
 
 PRICE = Offer(give={"coins": 10}, want={"apple": 1})
 
@@ -198,6 +199,18 @@ class HealthyCluster(unittest.TestCase):
         count, key = caught.exception.__notes__[0].split(" key=")
         self.assertIn("first 5000 objects were made", count)
         self.assertEqual(self.client.load(kegs, key=key), 5_001)
+
+    def test_a_load_goes_on_without_its_bad_object(self) -> None:
+        sacks = [{"id": f"mill:sack{n}", "items": {"flour": -1 if n == 1 else 1}} for n in range(4)]
+        with self.assertRaises(LanternfallError) as caught:
+            self.client.load(sacks)
+        del sacks[1]
+        try:
+            outcome: int | str = self.client.load(sacks, key=caught.exception.key)
+        except LanternfallError as error:
+            outcome = error.code
+        with known_bug(11424, "'exists' != 3"):
+            self.assertEqual(outcome, 3)
 
     def test_a_load_names_its_bad_object_and_goes_on_under_its_key(self) -> None:
         crates = [{"id": f"dock{n % 7}:crate{n}", "items": {"nails": n}} for n in range(1, 10_101)]

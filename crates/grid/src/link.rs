@@ -150,10 +150,18 @@ impl Link {
         self.write_by(now + ANSWER_DELAY);
     }
 
+    fn quickest(&self) -> Micros {
+        if self.quickest_round_trip == Micros::MAX { 0 } else { self.quickest_round_trip }
+    }
+
     /// Whether large packets are still on their way, so that a copy of their bundles would only queue behind them.
     pub fn is_lagging(&self, now: Micros) -> bool {
-        let quickest = if self.quickest_round_trip == Micros::MAX { 0 } else { self.quickest_round_trip };
-        self.unechoed.front().is_some_and(|left| now > left + quickest + LAG)
+        self.unechoed.front().is_some_and(|left| now > left + self.quickest() + LAG)
+    }
+
+    /// Whether the peer has been silent for several times as long as an answer takes.
+    pub fn is_overdue(&self, now: Micros) -> bool {
+        self.unanswered_since.is_some_and(|since| now > since + 4 * ANSWER_DELAY + 2 * self.quickest())
     }
 
     /// The mean since the last call. If nothing has come, it is how long an answer has been awaited.

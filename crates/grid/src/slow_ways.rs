@@ -48,6 +48,10 @@ impl SlowWays {
         now >= self.next_look
     }
 
+    pub fn has_rested(&self, now: Micros) -> bool {
+        now >= self.rests_until
+    }
+
     pub fn shunned_at(&self, machine: StationId) -> Option<Micros> {
         self.left_at.get(&machine).copied()
     }

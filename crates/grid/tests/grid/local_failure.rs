@@ -133,6 +133,21 @@ fn what_a_client_sent_on_its_only_link_takes_the_second_as_soon_as_that_opens() 
 }
 
 #[test]
+fn a_client_whose_two_machines_are_paused_together_soon_takes_a_third() {
+    for (seed, machines, row) in [(1, 7, 7), (2, 7, 7), (3, 9, 3), (4, 9, 3)] {
+        let (mut net, client) = (Net::new(seed, machines, row, 1, Settings::default()), machines);
+        let ways = net.uplink(client).1.ways().map(|way| net.host_with_id(way));
+        let node = net.nodes().find(|node| !ways.contains(&machine_of(*node))).unwrap();
+        net.send(Client(client), &[Node(node)], Class::Requests, 100);
+        net.run(SECOND, |_| {});
+        ways.iter().for_each(|way| net.hosts[*way].is_paused = true);
+        net.send(Client(client), &[Node(node)], Class::Requests, 100);
+        net.run(400 * MS, |_| {});
+        assert_eq!((net.ends.delays.len(), net.ends.resets), (2, 0), "seed {seed}");
+    }
+}
+
+#[test]
 fn a_client_leaves_a_slow_machine_within_seconds_and_stays_with_quick_ones() {
     let mut net = Net::new(6, 9, 3, 1, Settings::default());
     let run = |net: &mut Net, span| {

@@ -5,7 +5,7 @@ use crate::world::{World, world_of};
 use fastrand::Rng;
 use lanternfall_client::Call;
 use lanternfall_model::protocol::{Admin, Op};
-use lanternfall_model::{MAP_OBJECT, MS, Name, SECOND};
+use lanternfall_model::{MAP_OBJECT, MS, Name, SECOND, slot_of};
 use lanternfall_sim::cluster::{Fate, RequestId, event_op, node_info};
 use lanternfall_sim::{Cluster, Setup};
 use lanternfall_world::PeerMessage;
@@ -25,6 +25,9 @@ const THING: &str = "return {
     count = function(self, event)
         self.state.n = (self.state.n or 0) + 1
         world.write(event.args.to, { set = { n = self.state.n } }, { timeout_ms = event.args.ms })
+    end,
+    try = function(_, event)
+        return (pcall(world.write, event.args.to, { set = { n = event.args.n } }, { timeout_ms = event.args.ms, hold = false }))
     end,
     wait = function(_, event)
         local woke = world.call(event.args.to, 'nap', event.args.ms, { timeout_ms = 60000 })
@@ -149,6 +152,28 @@ fn a_late_copy_of_an_old_write_that_timed_out_undoes_no_later_one() {
     it.cluster.wait(second).unwrap();
     it.cluster.let_go();
     assert_eq!(it.cluster.field(&it.lamps[0], "n"), 2);
+}
+
+#[test]
+fn a_batch_that_left_before_a_split_undoes_no_write_from_after_it() {
+    // The tellers end up in both halves.
+    for teller in 0..4 {
+        let mut it = Town::new(0);
+        it.cluster.hold(|message| matches!(message, PeerMessage::Letters(_)));
+        let first = it.begin(teller, "try", json!({ "to": it.lamps[0], "n": 1, "ms": 5 }));
+        assert_eq!(it.cluster.wait_for_result(first).unwrap(), false);
+        let late = it.cluster.take_held();
+        it.cluster.steer(|message| if matches!(message, PeerMessage::Letters(_)) { Fate::Drop } else { Fate::Pass });
+        it.cluster.call(MAP_OBJECT, Op::Admin(Box::new(Admin::Isolate(slot_of(&it.tellers[0]))))).unwrap();
+        assert!(it.cluster.poll_until(30 * SECOND, |it| it.map().shards.len() == 6 && it.is_ready()));
+        it.cluster.stop_intercepting();
+        let second = it.begin(teller, "try", json!({ "to": it.lamps[0], "n": 2, "ms": 2_000 }));
+        assert_eq!(it.cluster.wait_for_result(second).unwrap(), true);
+        assert!(!late.is_empty());
+        late.into_iter().for_each(|packet| it.cluster.deliver(packet));
+        it.cluster.run_for(SECOND);
+        assert_eq!(it.cluster.field(&it.lamps[0], "n"), 2);
+    }
 }
 
 #[test]
