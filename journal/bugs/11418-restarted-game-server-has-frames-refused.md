@@ -6,8 +6,10 @@
 
 **Cause.** The shard's clock had stood still, so the earlier process's `Frame-Time` was ahead of it, and outdated every lower number.
 
-**Fix.** The owner keeps the lesser of a frame's time and its own.
+**Fix.** The newest frame's time does not outdate a frame whose own time is within half a second of the shard's clock.
+
+**A failed try.** Keeping the lesser of a frame's time and the owner's let in late copies from a sender whose reading was ahead.
 
 **Test.** `a_frame_whose_time_ran_ahead_of_the_shard_keeps_no_later_sender_out`.
 
-**Cost.** None.
+**Cost.** A late copy from such a sender is taken if it is the first frame after a quiet second, and its delay matches the sender's lead within half a second.

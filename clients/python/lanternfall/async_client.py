@@ -487,8 +487,6 @@ class AsyncClient:
                 yield data["id"], Emit.from_json(data)
             elif kind == "missed":
                 yield data["id"], Missed()
-            elif kind == "error":
-                raise LanternfallError(data["error"]["code"], data["error"]["message"])
             elif kind == "view":
                 (newest, existed), exists = shown.get(data["id"], (-1, False)), "state" in data
                 if data["version"] < newest and (existed or exists):

@@ -54,5 +54,3 @@ async def updates(region: str, events: AsyncIterable[tuple[str, Any]]) -> AsyncI
             yield data["region"], Synced()
         elif kind == "missed":
             yield data["region"], Missed()
-        elif kind == "error":
-            raise LanternfallError(data["error"]["code"], data["error"]["message"])

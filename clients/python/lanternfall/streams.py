@@ -33,6 +33,8 @@ class Stream:
         self._url = transport.nodes.preferred
         self._connection: tuple[asyncio.AbstractEventLoop, Response] | None = None
         self._rest = b""
+        # What the node ended the connection with. It is raised once the events before it have been taken.
+        self._ending: LanternfallError | None = None
         # When to give up, while no connection has served.
         self._deadline: float | None = None
         self._has_served = False
@@ -57,7 +59,8 @@ class Stream:
         while True:
             try:
                 if self._connection is None:
-                    self._connection, self._rest = (asyncio.get_running_loop(), await self._open()), b""
+                    self._connection = (asyncio.get_running_loop(), await self._open())
+                    self._rest, self._ending = b"", None
                     if self._has_served:
                         return [("reconnected", None)]
                 return await self._read_from(self._connection[1])
@@ -85,19 +88,28 @@ class Stream:
             return response
 
     async def _read_from(self, response: Response) -> list[Event]:
-        while True:
+        while self._ending is None:
             async with asyncio.timeout(SILENCE_S):
                 part = await response.read_some()
             if not part:
                 raise EOFError("the stream ended")
             self._transport.note_served(self._url)
             *blocks, self._rest = (self._rest + part).split(b"\n\n")
-            if events := [event for event in map(_parse, blocks) if event]:
+            events = [event for event in map(_parse, blocks) if event]
+            for at, (kind, data) in enumerate(events):
+                if kind == "error":
+                    events, self._ending = (
+                        events[:at],
+                        LanternfallError(data["error"]["code"], data["error"]["message"]),
+                    )
+                    break
+            if events:
                 self._has_served, self._deadline, self._untrusted, self._strangers = True, None, set(), 0
                 for kind, data in events:
                     if kind == "cursor":
                         self._last_id = data["cursor"]
                 return events
+        raise self._ending
 
     def _check_hope(self, error: Exception) -> None:
         """Raises unless another node may do better."""

@@ -212,10 +212,8 @@ struct Rows {
 pub(crate) fn transfers(parts: Parts) -> Parsed {
     let (id, Rows { limit, supply }) = (parts.id()?, parts.query()?);
     let limit = page_size(limit, 100)?;
-    let show = move |reply| match reply {
+    let show = |reply| match reply {
         Reply::RecentTransfers(recent) => Some(json!(recent)),
-        // From a node of version 0.3.0.
-        Reply::Transfers(rows) => Some(json!({ "transfers": rows[..rows.len().min(limit as usize)] })),
         _ => None,
     };
     Ok(Order::read(id, RecentTransfers::request(limit, supply), show))

@@ -7,7 +7,7 @@ use crate::request::{Caller, Job};
 use lanternfall_model::messages::roster_id;
 use lanternfall_model::protocol::{Op, Outcome, Reply};
 use lanternfall_model::space::Frame;
-use lanternfall_model::{Code, Error, MS, Micros, Name, Principal, Role, SECOND};
+use lanternfall_model::{Code, Error, Micros, Name, Principal, Role, SECOND};
 
 /// For this long into a reign, a new request may carry a frame that the last owner has had, as when a proxy tries again.
 const HANDOVER_SPAN: Micros = 2 * SECOND;
@@ -25,10 +25,7 @@ impl Owner {
 
     fn take_frame(&mut self, job: &Job, frame: &Frame, sent_ms: Option<u64>, cx: &mut Context) -> Outcome {
         let may_be_resent = job.may_predate_reign || cx.link.now < self.books.serving_since + HANDOVER_SPAN;
-        // A sender's estimate runs ahead of a clock that has stood still, and must not outdate the next sender's frames.
-        let sent_ms = sent_ms.map(|at_ms| at_ms.min(self.books.now_ms));
-        let sending =
-            sent_ms.map(|at_ms| Sending { at_ms, age: self.books.now_ms.saturating_sub(at_ms).saturating_mul(MS) });
+        let sending = sent_ms.map(|at_ms| Sending::new(at_ms, self.books.now_ms));
         if sending.is_some_and(|sending| sending.age > HANDOVER_SPAN && sending.at_ms < self.books.clock_ms_since) {
             return Err(
                 Code::Conflict.because(format!("frame {} is too late for this owner of {}", frame.number, job.object))

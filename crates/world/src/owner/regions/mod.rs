@@ -8,7 +8,7 @@ use crate::context::Link;
 use crate::pool::{Charge, Pool};
 use crate::space::Snapshot;
 use lanternfall_model::space::Frame;
-use lanternfall_model::{Code, Error, Map, Micros, Name, SECOND};
+use lanternfall_model::{Code, Error, MS, Map, Micros, Name, SECOND};
 use std::rc::Rc;
 
 /// For this long a frame keeps all lower numbers out. After that, a frame that says that it was sent later may count anew.
@@ -25,6 +25,15 @@ pub struct Sending {
     pub at_ms: u64,
     /// How long the frame has been on its way. It is 0 if that reading is ahead, as after an outage.
     pub age: Micros,
+    /// Whether the frame's time agrees with the clock on its arrival.
+    is_of_now: bool,
+}
+
+impl Sending {
+    pub fn new(at_ms: u64, now_ms: u64) -> Sending {
+        let is_of_now = at_ms.abs_diff(now_ms) < ORDER_SPAN / 2 / MS;
+        Sending { at_ms, age: now_ms.saturating_sub(at_ms).saturating_mul(MS), is_of_now }
+    }
 }
 
 /// A frame that an owner has taken.
@@ -46,7 +55,9 @@ impl Arrived {
             // The game server may have begun to count anew since.
             Some(new) if has_risen => new.age >= quiet + self.sending.map_or(0, |own| own.age) + ORDER_SPAN,
             Some(new) => {
-                quiet < ORDER_SPAN || new.age >= quiet || self.sending.is_some_and(|own| new.at_ms <= own.at_ms)
+                // A reading that ran ahead of the clock outdates its own sender's frames, but not those of a new reading.
+                let is_earlier = !new.is_of_now && self.sending.is_some_and(|own| new.at_ms <= own.at_ms);
+                quiet < ORDER_SPAN || new.age >= quiet || is_earlier
             }
         }
     }
