@@ -1,9 +1,9 @@
 -- Overlaps two small handlers, and compares their answers, state, timers and times with each one-at-a-time order that their causes
--- allow. The pairs are listed, since random ones seldom meet. Batches 0 to 99 have them all.
+-- allow. The pairs are listed, since random ones seldom meet. Batches 0 to 149 have them all.
 
 local outcomes = require("./outcomes")
 
-local BATCHES = 100
+local BATCHES = 150
 
 -- There are few places, so that any two handlers meet. A use leaves what it has seen in the answer, which is in no reach.
 local USES = {
@@ -16,6 +16,10 @@ local USES = {
     timer = 'world.after(2500, "_tK")',
     timer_and_set = 'world.after(2500, "_tK"); self.state.y = K',
     time_and_set = "at = world.now(); self.state.y = K",
+    add_row = 'rows:set(`r{rows:count()}`, { n = K })',
+    edit_row = 'do local row = rows:get("r0"); if row then row.n += K; seen ..= " " .. row.n end end',
+    append = "table.insert(self.state.list, K)",
+    cancel = 'world.cancel("_t10"); self.state.y = K',
     offer = 'seen ..= if world.offer("ann") then " offered" else " none"',
 }
 local FAMILIES = {
@@ -23,6 +27,9 @@ local FAMILIES = {
     { "count", "set", "read" },
     { "timer_and_set", "timer", "set_y" },
     { "time_and_set", "count" },
+    { "add_row", "edit_row" },
+    { "append", "count_and_look" },
+    { "cancel", "timer" },
     { "offer", "set", "read" },
 }
 
@@ -102,7 +109,7 @@ end
 -- A handler that another has caused has no one to answer, so it keeps what it has seen in a store.
 local function source_of(pair: Pair, cause: string): string
     local second_ends = if pair.cause then 'world.store("seen"):set("it", { seen, at })' else "return { seen, at }"
-    return `local o = \{}\n`
+    return 'local o, rows = {}, world.store("rows")\n'
         .. 'function o._t10(self) self.state.fired ..= " 10" end\nfunction o._t100(self) self.state.fired ..= " 100" end\n'
         .. `function o.first(self)\nlocal seen, at = "", 0\n{cause}\n{pair.first}return \{ seen, at }\nend\n`
         .. `function o.second(self)\nlocal seen, at = "", 0\n{pair.second}{second_ends}\nend\nreturn o`
@@ -114,7 +121,7 @@ local runs = 0
 local function run(pair: Pair, script: string, order: { string }, gap_ms: number?, crashes: boolean?): (string, string?)
     runs += 1
     local id, pending, answers, times = `home:o{runs}`, {}, {}, {}
-    sim.spawn(id, { script = script, items = { coins = 99 }, state = { x = 0, y = 0, fired = "" } })
+    sim.spawn(id, { script = script, items = { coins = 99 }, state = { x = 0, y = 0, fired = "", list = {} } })
     for _, name in order do
         local offer = { avatar = "ann", offer = { give = { coins = 1 }, lasts_ms = 20000 } }
         pending[name] = sim.start(id, name, if name == "second" and pair.has_offer then offer else nil)
@@ -139,7 +146,7 @@ local function run(pair: Pair, script: string, order: { string }, gap_ms: number
     end
     local is_in_order = times.first and times.second and times.first ~= times.second
     local earlier = if not is_in_order then nil elseif times.first < times.second then "first" else "second"
-    return outcomes.show({ seen, sim.get(id).state, outcomes.misses()[id] and "beyond its reach" }), earlier
+    return outcomes.show({ seen, sim.get(id).state, sim.store(id, "rows"), outcomes.misses()[id] and "beyond its reach" }), earlier
 end
 
 local function compare(pair: Pair, case: number): string?
