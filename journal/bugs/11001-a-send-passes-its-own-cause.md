@@ -7,7 +7,7 @@
 **Cause.** Any one-turn handler with a caller could pass, and so counted as earlier than its own cause.
 
 **Fix.** Only work that a client has begun passes. A write or call whose chain began at a send, timer, watch or start carries one more cause that says so. Version 0.4.0 passes that cause on unread, so it needs no new format.
-Such work still passes once a tracer finds it in a deadlock.
+Such work still passes once a tracer finds it in a deadlock. A second tester showed that it could then be overwritten as before, so a handler that sets such a field or key unread now gets `conflict`.
 
 A first form of the fix missed a leaf's send, which could still come before its caller's `+=`. Such work now waits for the counts of the sharers that were there when it came.
 

@@ -238,3 +238,39 @@ test("even in a deadlock, no letter sees a later event without an earlier one", 
         assert(ending == "done" or ending == "conflict", ending)
     end
 end)
+
+-- The shop causes `_cook`, whose letter to the shop waits for it. The shop's question then closes a deadlock.
+local KITCHEN = [[return {
+    take = function(self) world.send(self.id, "_cook") end,
+    _cook = function(self) self.state.flour -= 1; world.write("fast:books", {}); %s; self.state.dishes = 1 end,
+    stock = function(self) return self.state.flour end,
+}]]
+local ENDINGS = {
+    ['self.state.status = "cooking"'] = "conflict",
+    ['self.state.status = self.state.status or "cooking"'] = "done",
+    ["self.state.served = true"] = "done",
+}
+for _, letter in { 'world.call("hall:it", "ready")', 'world.write("hall:it", { set = { status = "ready" } })' } do
+    for ending, expected in ENDINGS do
+        test(`{letter} passes its cause to end a deadlock, and {ending} does not undo it in silence`, function()
+            local order = `world.call("town:kitchen", "take"); pay("slow:books"); world.call("town:kitchen", "stock"); {ending}`
+            open(`function m.ready(self) self.state.status = "ready" end\nfunction m.order(self) {order}; return "done" end`)
+            sim.deploy("kitchen", string.format(KITCHEN, letter))
+            sim.spawn("town:kitchen", { script = "kitchen", state = { flour = 9 } })
+            local worked, result = pcall(sim.send, "hall:it", "order")
+            expect(if worked then result else result.code, expected)
+            expect({ state().status, sim.get("town:kitchen").state.dishes }, { "ready", 1 })
+        end)
+    end
+end
+
+test("a paid timer's write waits out a long holder, and does not time out", function()
+    open([[function m.ride() world.sleep(4000, { hold = true }) end]])
+    sim.deploy("tenant", [[return { arm = function() world.after(100, "_rent") end,
+        _rent = function(self) world.write("fast:books", {}); world.write("hall:it", { add = { rent = 5 } }); self.state.paid_up = true end }]])
+    sim.spawn("town:tenant", { script = "tenant" })
+    sim.start("hall:it", "ride")
+    sim.send("town:tenant", "arm")
+    sim.advance(4500)
+    expect(sim.get("town:tenant").state.paid_up, true)
+end)

@@ -1,5 +1,7 @@
 -- A handler can trade with, count and read an object that it has just spawned.
 
+local known_bug = require("./known_bug")
+
 local function case(name, line)
     test(name, function()
         sim.deploy("boss", string.format([[
@@ -265,4 +267,14 @@ for _, batch in { 1, 3, 60 } do
         sim.spawn("farm:nest", { script = "nest", state = { weight = 0 } })
         expect(sim.send("farm:nest", "hatch", { args = batch }), 180 / batch)
     end)
+end
+
+for way, read in { ["with an _init"] = 'world.read(world.spawn({ name = "chick", script = "nest" }))', ["among others"] = 'world.read_all({ world.spawn({ name = "chick" }), "far:barn" })' } do
+    test(`a handler that fails after it has read a spawn {way} leaves nothing`, known_bug(6207, "the egg is gone", function()
+        sim.deploy("nest", `return \{ _init = function() end, hatch = function(self) self.state.eggs -= 1; {read}; error("ill") end }`)
+        sim.spawn("far:barn")
+        sim.spawn("farm:nest", { script = "nest", state = { eggs = 5 } })
+        expect_error("script_error", sim.send, "farm:nest", "hatch")
+        assert(sim.get("farm:nest").state.eggs == 5, "the egg is gone")
+    end))
 end

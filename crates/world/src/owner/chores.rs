@@ -164,7 +164,7 @@ impl Owner {
         }
         self.code.loads.expire(cx.link.now);
         self.code.audience.expire(cx);
-        self.code.scripts.superseded.expire(self.books.now_ms);
+        cx.superseded.expire(cx.link.now);
         self.memory.waiting.forget_old_code();
         self.readers.expire(cx.link.now);
         self.readers.streams.probe_creators(&mut cx.link);

@@ -18,6 +18,7 @@ use crate::owner::code::scripts::has_newest_code;
 use crate::owner::running::handlers::Handler;
 use crate::owner::running::turn::{Actions, Turn};
 use crate::request::marks::Mark;
+use crate::superseded::User;
 use crate::{Patience, Topic, Word};
 use lanternfall_model::protocol::{Op, Reply};
 use lanternfall_model::{Code, Error, Map, Name, Set};
@@ -214,7 +215,7 @@ impl Owner {
         if self.may_run_letter(handler, engine) {
             return false;
         }
-        if let Some(script) = self.surveyed_code(handler, engine) {
+        if let Some(script) = self.surveyed_code(handler, engine, cx) {
             (handler.start.script, handler.script) = (script.hash, script);
             return false;
         }
@@ -224,13 +225,20 @@ impl Owner {
     }
 
     /// For a letter whose caller must finish: the newest of the replaced versions that fits its mark and its object's state.
-    fn surveyed_code(&self, handler: &Turn, engine: &mut Engine) -> Option<Arc<Script>> {
-        let must_finish = handler.progress.terms.patience == Patience::Always;
-        let fits = |old: &&Arc<Script>| {
-            (must_finish && old.state_version() == handler.script.state_version())
-                && (old.has_handler(&handler.start.event.name) && self.is_mark_true(handler, old, engine))
-        };
-        self.code.scripts.superseded.of(handler.start.kind).find(fits).cloned()
+    fn surveyed_code(&self, handler: &Turn, engine: &mut Engine, cx: &Context) -> Option<Arc<Script>> {
+        if handler.progress.terms.patience != Patience::Always {
+            return None;
+        }
+        let (Kind { creator, script, .. }, event) =
+            (&self.books.kinds[handler.start.kind as usize], &handler.start.event);
+        let serves =
+            |old: &Script| old.state_version() == handler.script.state_version() && old.has_handler(&event.name);
+        // A handler of another script must end in its first turn, since `set-script` has already dealt with those that wait.
+        let is_brief = |old: &Script| serves(old) && engine.leaf(old, creator, &event.name).0 == Some(Leaf::Brief);
+        cx.superseded.find(&User::Object(creator.clone(), event.object.clone()), is_brief).or_else(|| {
+            let fits = |old: &Script| serves(old) && self.is_mark_true(handler, old, engine);
+            cx.superseded.find(&User::Script(creator.clone(), script.clone()), fits)
+        })
     }
 
     /// Ends a called handler that has ended no turn. Its caller starts again if it is a reader, and otherwise gets the error.

@@ -31,6 +31,7 @@ mod knocks;
 mod leaves;
 mod line;
 mod misses;
+mod overwrites;
 mod partings;
 mod passing;
 mod questions;

@@ -4,6 +4,7 @@
 //! away must not keep its object for ever, so a delete passes each handler that has turned one down a minute before.
 
 use super::Gate;
+use super::callers::is_unasked;
 use super::line::{Client, Shelf, Who};
 use super::want::{Asker, Keeps, Need, PassesStart};
 use crate::context::Context;
@@ -163,6 +164,12 @@ impl Owner {
     pub(in crate::owner) fn note_write(&mut self, job: &Job, cx: &Context) {
         if let Some((callers, used)) = job.callers().and_then(|callers| Some((callers, footprint_of(&job.op)?))) {
             self.add_to_caller(callers, &job.object, &used, cx);
+        }
+        if job.is_in_circle
+            && is_unasked(job.callers())
+            && let (Some((key, _)), Some(used)) = (self.gate_at(&job.object), footprint_of(&job.op))
+        {
+            self.note_forced_pass(&key, &used);
         }
         if let Some((key, _)) = self.gate_at(&job.object).filter(|(_, gate)| gate.ranks.has_reaches())
             && let Some(used) = footprint_of(&job.op)
