@@ -11,8 +11,14 @@ Such work still passes once a tracer finds it in a deadlock. A second tester sho
 
 A first form of the fix missed a leaf's send, which could still come before its caller's `+=`. Such work now waits for the counts of the sharers that were there when it came.
 
+The same tester had a client's handler poll in a loop of sleeps, and call back. So a letter after a sleep or a lock does not pass either.
+
 **Rejected.** Stopping only sends misses a send's call. Stopping all scripts' letters makes a quick call wait behind any slow holder.
 
 **Tests.** `records-of-uses.test.luau`, and the caused pairs of `two_ways`.
 
 **Cost.** Sends, and timers' writes and calls, wait for a holder, and for each reach that they clash with. Such a letter is 15 bytes longer.
+Behind a stream of holders, a timer's write took up to 1.5 s where it had taken 40 ms.
+
+A pair with no order now gets `conflict`, where 0.4.0 let the effect come before its cause. A shop orders from a kitchen, uses `status`, and asks for the stock, while the kitchen's cook has taken flour and calls `ready`.
+To let `ready` run inside the shop would also let any unrelated timer's call in, half-way through a handler.

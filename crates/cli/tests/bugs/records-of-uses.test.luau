@@ -274,3 +274,18 @@ test("a paid timer's write waits out a long holder, and does not time out", func
     sim.advance(4500)
     expect(sim.get("town:tenant").state.paid_up, true)
 end)
+
+test("a handler that wakes, sees a waiting handler's write and calls back, comes after that handler", function()
+    open([[function m.ready(self) self.state.status = "ready" end
+        function m.order(self) world.write("town:kitchen", { set = { order = self.id } }); pay("slow:books"); self.state.status = "cooking" end]])
+    sim.deploy("kitchen", [[return { shift = function(self)
+        while not self.state.order do world.sleep(10) end
+        world.call(self.state.order, "ready")
+    end }]])
+    sim.spawn("town:kitchen", { script = "kitchen" })
+    local shift = sim.start("town:kitchen", "shift")
+    sim.advance(50)
+    sim.send("hall:it", "order")
+    sim.wait(shift)
+    expect(state().status, "ready")
+end)

@@ -108,6 +108,32 @@ fn a_delete_that_stops_a_runaway_waits_for_the_handlers_beside_it() {
 }
 
 #[test]
+fn visitors_do_not_keep_a_runaway_from_its_delete() {
+    let source = "local function pay(id) world.write(id, { add = { gold = 1 } }) end
+        return { run = function(self, event) while math.random() < 2 do pay(event.args) end self.state.last = 1 end,
+            touch = function(self, event) pay(event.args); self.state.last = 2 end,
+            run_too = function(_, event) while true do pay(event.args) end end }";
+    for (visit, seconds) in [("touch", 60..90), ("run_too", 120..150)] {
+        let mut cluster = world_of(Setup::new(5, 1));
+        cluster.deploy("clerk", source).unwrap();
+        let (clerk, pit) = (cluster.id_on(1, "clerk"), cluster.object_on(2, "pit", &[]));
+        cluster.create(&clerk, Some("clerk"), json!({}), &[]).unwrap();
+        cluster.network.slow(&[1], &[2], 150 * MS);
+        cluster.begin(&clerk, event("run", json!(pit)));
+        let began = cluster.now();
+        let is_deleted = (0..16).any(|round| {
+            let own = cluster.object_on(2, &format!("guest{round}-"), &[]);
+            cluster.begin(&clerk, event(visit, json!(own)));
+            cluster.run_for(9 * SECOND);
+            let delete = cluster.submit(0, Call::new(&*clerk, Op::Delete).timeout_ms(2_000));
+            cluster.wait(delete).is_ok()
+        });
+        let took = (cluster.now() - began) / SECOND;
+        assert!(is_deleted && seconds.contains(&took), "among runs of {visit}, after {took} s: {is_deleted}");
+    }
+}
+
+#[test]
 fn handlers_that_keep_coming_neither_keep_a_delete_out_nor_are_cut_by_it() {
     let mut cluster = world_of(Setup::new(5, 1));
     cluster.deploy("cheque", SOURCE).unwrap();

@@ -6,7 +6,6 @@
 use super::index::{Index, last_before};
 use super::scope::Scope;
 use super::want::Asker;
-use super::writes::SPARED_MS;
 use super::{Key, passing::Passing};
 use crate::ledger::{Claim, Footprint, Mode, Part, Role, Use};
 use crate::owner::Owner;
@@ -27,7 +26,7 @@ pub(super) struct Ranked {
     pub(super) claim: Arc<Claim>,
     since_ms: u64,
     /// When a delete first gave up waiting for it.
-    refused_delete_ms: Option<u64>,
+    pub(super) refused_delete_ms: Option<u64>,
     /// The younger handlers that have their answers, and wait for this one to keep less.
     followers: Vec<u64>,
 }
@@ -197,10 +196,9 @@ impl Ranks {
         self.by.footprints.users_of(existence()).map(|sharers| sharers[0]).into_iter().chain(self.first_reach()).min()
     }
 
-    /// The last that keeps any part, and has not kept out a delete for so long that it counts as a runaway.
-    pub fn last_against_removal(&self, now_ms: u64) -> Option<Rank> {
-        let is_spared = |it: &&Ranked| it.refused_delete_ms.is_none_or(|ms| now_ms < ms + SPARED_MS);
-        self.all.iter().rev().filter(is_spared).find(|it| it.claim.is_sharer()).map(|it| it.rank)
+    /// Those that keep any part, oldest first.
+    pub(super) fn keepers(&self) -> impl DoubleEndedIterator<Item = &Ranked> {
+        self.all.iter().filter(|it| it.claim.is_sharer())
     }
 
     pub fn note_refused_delete(&mut self, now_ms: u64) {

@@ -2,10 +2,12 @@
 //!
 //! A delete is a write of everything. It waits for half of its time at most, and then gets `conflict`. A handler that runs
 //! away must not keep its object for ever, so a delete passes each handler that has turned one down a minute before.
+//! It still waits for the others, unless they wait for such a runaway. After another minute it waits, and then passes all.
 
 use super::Gate;
 use super::callers::is_unasked;
 use super::line::{Client, Shelf, Who};
+use super::ranks::{Rank, Ranks};
 use super::want::{Asker, Keeps, Need, PassesStart};
 use crate::context::Context;
 use crate::ledger::{Footprint, Mode, Part};
@@ -14,7 +16,7 @@ use crate::request::{Caller, Job};
 use lanternfall_model::protocol::{Op, Write};
 use lanternfall_model::{Error, MS, Micros, Name, limits};
 
-pub(super) const SPARED_MS: u64 = 60_000;
+const SPARED_MS: u64 = 60_000;
 /// A script's write has no deadline, and takes room in a channel that healthy objects share. So it waits only this long for
 /// a start that is broken, and for one that sits out an outage as long as any writer may. While the start runs, it looks
 /// again now and then.
@@ -90,7 +92,7 @@ impl Owner {
     pub(in crate::owner) fn is_write_kept_out(&self, job: &Job) -> bool {
         (job.op.is_write() || job.op.is_removal())
             && self.keeper_of(job).is_some()
-            && !(job.op.is_removal() && self.has_runaway_holder(&job.object))
+            && !(job.op.is_removal() && self.passes_all(job))
             && !matches!(&job.op, Op::Pack(packing) if packing.ends_handlers)
     }
 
@@ -101,9 +103,25 @@ impl Owner {
             && self.gate_at(&job.object).is_some_and(|(_, gate)| !gate.holders.is_empty())
     }
 
-    fn has_runaway_holder(&self, id: &Name) -> bool {
-        let refused_ms = self.gate_at(id).and_then(|(_, gate)| gate.holders.iter().next()?.refused_delete_ms);
-        refused_ms.is_some_and(|ms| ms + SPARED_MS <= self.books.now_ms)
+    fn has_refused_for(&self, refused_ms: Option<u64>, span_ms: u64) -> bool {
+        refused_ms.is_some_and(|ms| ms + span_ms <= self.books.now_ms)
+    }
+
+    /// Of a delete. New runaways could keep coming, so it does not spare those for good.
+    fn passes_all(&self, job: &Job) -> bool {
+        let Some((_, Gate { holders, ranks, .. })) = self.gate_at(&job.object) else { return false };
+        let of_ranks = ranks.keepers().next().and_then(|oldest| oldest.refused_delete_ms);
+        self.has_refused_for(holders.iter().next().and_then(|first| first.refused_delete_ms), SPARED_MS)
+            || (job.has_left_line && self.has_refused_for(of_ranks, 2 * SPARED_MS))
+    }
+
+    /// The last ranked handler for which a delete waits.
+    pub(super) fn last_against_removal(&self, ranks: &Ranks) -> Option<Rank> {
+        let has_runaway = self.has_refused_for(ranks.keepers().next()?.refused_delete_ms, SPARED_MS);
+        // Whoever waits for an older handler waits for a runaway in the end, or for one that keeps the delete out itself.
+        let is_stuck = |id: u64| self.running.handlers.by_id.get(&id).is_some_and(|it| self.blocker_of(it).is_some());
+        let mut spared = ranks.keepers().filter(|it| !self.has_refused_for(it.refused_delete_ms, SPARED_MS));
+        spared.rfind(|it| !(has_runaway && is_stuck(it.handler))).map(|it| it.rank)
     }
 
     /// The handlers that are at the object's gate now have turned a removal down.
