@@ -1,14 +1,28 @@
 //! "Exactly one of the item and the thing exists, whatever fails."
 //!
 //! At the end, in each backup and after a restore, each chair has one holder. That is a player or the one thing that has the
-//! chair's serial. No tip that a thing has held is lost.
+//! chair's serial. No tip that a thing has held is lost, and no stranger's gift has come through one.
+//!
+//! A packed chair has no half of a start in its `saved`, and has been upgraded as often as its version says.
 
 use super::Verdict;
 use crate::backups::Taken;
 use crate::cluster::Cluster;
-use crate::workload::attic::{Attic, ID_START, TIPS};
+use crate::workload::attic::{Attic, ID_START, STRANGER, TIPS};
 use lanternfall_model::items::is_named_by;
-use lanternfall_model::{Code, Items, Name};
+use lanternfall_model::{Code, Items, Name, Packed};
+use serde_json::json;
+
+fn check_contents(id: &Name, items: &Items) -> Verdict {
+    require!(items.kinds_by(STRANGER) == 0, "{id} has a stranger's goods");
+    for (item, _) in items.iter() {
+        let Some(properties) = items.properties_of(item).map(|it| Packed::from_bytes(it).to_json()) else { continue };
+        let (saved, size) = (&properties["saved"], if properties["saved_version"] == json!(1) { 1_000 } else { 1 });
+        let is_whole = saved.is_null() || (saved["size"] == json!(size) && saved["is_half_made"].is_null());
+        require!(is_whole, "{id} has a chair with {properties}");
+    }
+    Ok(())
+}
 
 fn check_census(attic: &Attic, objects: &[(Name, Items)]) -> Verdict {
     for chair in &attic.chairs {
@@ -22,6 +36,7 @@ fn check_census(attic: &Attic, objects: &[(Name, Items)]) -> Verdict {
         let is_a_thing = things.len() == 1 && holders == things;
         require!(is_an_item || is_a_thing, "{chair} is held by {holders:?}, and placed as {things:?}");
     }
+    objects.iter().try_for_each(|(id, items)| check_contents(id, items))?;
     let tips: u64 = objects.iter().map(|(_, items)| items.count(b"tips")).sum();
     require!(attic.ids.is_empty() || tips == TIPS, "there are {tips} tips");
     Ok(())

@@ -1,25 +1,29 @@
 //! Two players' chairs. Each is placed in two regions, worn and offered in a trade at once, and then painted, tipped and packed at once.
+//!
+//! Packings meet the chairs' starts, their floods of sends, a stranger's gifts, and a deploy that raises their `state_version`.
 
 use crate::cluster::{Cluster, RequestId, create_op, event_op};
 use crate::faults::Faults;
 use crate::scenario::Scenario;
 use fastrand::Rng;
 use lanternfall_client::Call;
-use lanternfall_model::protocol::{Op, Reply, Transfer};
+use lanternfall_model::protocol::{Create, Op, Reply, Transfer};
 use lanternfall_model::things::{Packing, Placement, thing_id};
-use lanternfall_model::{Error, Items, MS, Name, Offer, Packed, Principal, format_name};
+use lanternfall_model::{Error, Items, MS, Name, OPERATOR, Offer, Packed, Principal, format_name, script_object_id};
 use serde_json::json;
 use std::{cell::RefCell, rc::Rc};
 
 pub const ID_START: &str = "attic";
 /// What the workshop begins with.
 pub const TIPS: u64 = 100;
+pub const STRANGER: &str = "attic-rook";
 const CHAIRS: usize = 3;
+const SOURCE: &str = include_str!("attic.luau");
 
 /// It has no objects in a seed that does without.
 #[derive(Clone, Default)]
 pub struct Attic {
-    /// The two players, and then the workshop.
+    /// The two players, the workshop, and the stranger's object.
     pub ids: Vec<Name>,
     /// As they were minted.
     pub chairs: Vec<Name>,
@@ -33,14 +37,17 @@ impl Attic {
         if scenario.seed % 4 != 3 || !scenario.trouble.is_stormy() || scenario.has_upgrade {
             return Ok(Attic::default());
         }
-        cluster.deploy("attic", include_str!("attic.luau"))?;
+        cluster.deploy("attic", SOURCE)?;
         let name = |end: &str| format_name!("{ID_START}{}{end}", scenario.seed % 100);
-        let (ids, mut chairs) = (["-ada", "-bo", ":workshop"].map(name).to_vec(), Vec::new());
+        let (ids, mut chairs) = (["-ada", "-bo", ":workshop", "-alley:heap"].map(name).to_vec(), Vec::new());
         for (id, script) in ids.iter().zip([None, None, Some("attic")]) {
             // What the last request left to be saved may fill a small log.
             cluster.run_for(250 * MS);
             cluster.call(id, create_op(script, json!({}), &[("tips", TIPS * u64::from(script.is_some()))]))?;
         }
+        cluster.run_for(250 * MS);
+        let heap = Create { script: Some("attic".into()), creator: Some(STRANGER.into()), ..Create::default() };
+        cluster.call(&ids[3], Op::Create(Box::new(heap)))?;
         for _ in 0..CHAIRS {
             cluster.run_for(250 * MS);
             let making = cluster.begin(&ids[2], event_op("make", json!(null), Some(&ids[0]), None));
@@ -85,6 +92,8 @@ impl Attic {
             let tip = Transfer { to: id.clone(), give: Items::of([("tips", 1)]), take: Items::NONE };
             calls.extend(rng.bool().then(|| (self.ids[2].clone(), Op::Transfer(Box::new(tip)))));
             calls.extend(rng.bool().then(|| (id.clone(), event_op("paint", json!(rng.u8(..3)), None, None))));
+            calls.extend(rng.bool().then(|| (self.ids[3].clone(), event_op("litter", json!(id), None, None))));
+            calls.extend((rng.u8(..4) == 0).then(|| (id.clone(), event_op("fidget", json!(30), None, None))));
             calls.push((id, Packing::request(None)));
         }
         calls
@@ -96,6 +105,10 @@ impl Attic {
         }
         let mut rng = Rng::with_seed(scenario.seed.rotate_left(29));
         let clients = [(); 3].map(|()| cluster.add_client(Principal::operator(), rng.bool()));
+        faults.at(cluster.now() + rng.u64(..=scenario.storm), move |_, cluster| {
+            let deploy = Op::Deploy { source: SOURCE.replace("VERSION = 1", "VERSION = 2") };
+            cluster.submit(clients[0], Call::new(script_object_id(OPERATOR, "attic"), deploy).timeout_ms(10_000));
+        });
         for _ in 0..6 {
             let (start, chair) = (cluster.now() + rng.u64(..=scenario.storm), rng.usize(..CHAIRS));
             for (at, is_placing) in [(start, true), (start + rng.u64(..400 * MS), false)] {
