@@ -206,15 +206,15 @@ fn a_packing_that_fails_has_refused_nothing_and_ended_no_handler() {
 #[test]
 fn a_packing_that_has_waited_for_a_handler_keeps_its_deadline() {
     for key in [None, Some(Key::Caller("once".into()))] {
-        let source = "return { wave = function(self) self.state.waves = 1; world.sleep(1700, { hold = true }) end }";
+        let source = "return { wave = function(self) self.state.waves = 1; world.sleep(800, { hold = true }) end }";
         let (mut cluster, _, id) = placed(source, Json::Null);
         let other = client(&mut cluster, Role::Operator, "other", None);
         cluster.submit(other, Call::new(&*id, event_op("wave", Json::Null, None, None)));
         cluster.run_for(50 * MS);
         cluster.hold(|message| matches!(message, PeerMessage::Vote { vote: Vote::Yes { .. }, .. }));
-        let call = Call::new(&*id, Packing::request(None)).timeout_ms(4_000);
+        let call = Call::new(&*id, Packing::request(None)).timeout_ms(2_000);
         let packing = cluster.submit(0, key.into_iter().fold(call, Call::key));
-        cluster.run_for(4_010 * MS);
+        cluster.run_for(2_010 * MS);
         cluster.let_go();
         assert!(cluster.wait(packing).is_err() && cluster.get(&id).is_ok());
     }

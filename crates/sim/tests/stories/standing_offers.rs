@@ -36,7 +36,7 @@ const WINDOW: &str = r#"
             self.state.woken = (self.state.woken or 0) + 1
             while true do world.sleep(1); spin() end
         end,
-        dawdle = function(self) self.state.visits = (self.state.visits or 0) + 1; world.sleep(5000, { hold = true }) end,
+        dawdle = function(self, event) self.state.is_seen = true; world.read(event.args, { fresh = true }) end,
         sign = function(self) self.state.is_signed = true end,
         look_twice = function(self, event)
             local offer = world.offer(event.args)
@@ -312,8 +312,9 @@ fn a_withdrawal_waits_behind_no_work_of_its_shop() {
 fn a_withdrawal_passes_its_avatars_events_that_its_shop_keeps_waiting() {
     let (mut cluster, window, ada) = fair();
     cluster.call(&window, stand(&ada)).unwrap();
+    cluster.network.slow(&[1], &[2], 400 * MS);
     for _ in 0..3 {
-        cluster.begin(&window, event_op("dawdle", Json::Null, Some(&ada), None));
+        cluster.submit(0, Call::new(&*window, event_op("dawdle", json!(ada), Some(&ada), None)).timeout_ms(20_000));
         cluster.run_for(20 * MS);
     }
     let withdrawal = cluster.submit(0, Call::new(&*window, Op::Withdraw { avatar: ada }).timeout_ms(200));
