@@ -11,7 +11,6 @@
 //! A packing that needs a further step also seals its thing (`schedule::seals`), but never while it waits for handlers.
 
 use crate::context::Context;
-use crate::fast_paths::FastPath;
 use crate::owner::Owner;
 use crate::owner::schedule::lines::Line;
 use crate::owner::schedule::queue::Work;
@@ -21,25 +20,8 @@ use lanternfall_model::{Error, MS, Micros};
 
 /// A packing looks this often whether a start that holds no gate has ended.
 const LOOK_INTERVAL: Micros = 20 * MS;
-/// A sealed thing still changes while its earlier trades end. A packing starts again so often for those.
-const LOST_RACES_MAX: u8 = 64;
 
 impl Owner {
-    /// When the removal stops waiting for handlers, on the shard's clock.
-    pub(in crate::owner) fn end_of_patience_ms(&self, job: &Job, now: Micros) -> Option<u64> {
-        let arrived_ms = self.books.now_ms.saturating_sub((now - job.arrived) / MS);
-        job.due_ms.map(|due_ms| arrived_ms.midpoint(due_ms))
-    }
-
-    /// A packing keeps `saved`, so it must not cut a start short, even one that sleeps.
-    fn awaits_start(&self, job: &Job) -> bool {
-        matches!(&job.op, Op::Pack(packing) if !packing.ends_handlers) && self.has_half_done_start(&job.object)
-    }
-
-    pub(in crate::owner) fn has_handler_in_its_way(&self, job: &Job) -> bool {
-        self.is_write_kept_out(job) || self.awaits_start(job)
-    }
-
     /// The removal is allowed, and its object's gate has let it in.
     pub(super) fn advance_removal(&mut self, job: Job, cx: &mut Context) {
         let id = &job.object;
@@ -51,7 +33,7 @@ impl Owner {
             _ => {}
         }
         if self.has_too_many_sends(id) || self.has_too_many_failed_sends(id) {
-            return match self.return_slice(id, cx) {
+            return match self.return_slice(id, cx) || self.stop_tries(id, cx) {
                 true => self.take_further_step(job, cx),
                 false => {
                     let error = Error::conflict_at(id, "has too many sends under way; try again");
@@ -97,35 +79,6 @@ impl Owner {
     fn keep_still(&mut self, job: &Job, cx: &mut Context) {
         self.seal(&job.object, cx.link.now);
         self.lapse_trades(&job.object, |_| true, cx);
-    }
-
-    fn take_further_step(&mut self, mut job: Job, cx: &mut Context) {
-        if let Op::Pack(packing) = &mut job.op {
-            packing.lost_races = packing.lost_races.max(1);
-            match self.has_handler_in_its_way(&job) {
-                true => self.lift_seal(&job.object, cx.link.now),
-                false => self.seal(&job.object, cx.link.now),
-            }
-        }
-        let queue = self.queue_of(&job.object).expect("the caller found it");
-        self.schedule.queues.push_cure(queue, job);
-    }
-
-    /// The packing's trade has been aborted, since its thing is not as promised or its receiver cannot take all of it.
-    pub(in crate::owner) fn pack_again(&mut self, mut job: Job, cx: &mut Context) {
-        let Op::Pack(packing) = &mut job.op else { unreachable!("only a packing starts again") };
-        packing.lost_races += 1;
-        if packing.lost_races > LOST_RACES_MAX {
-            let error = Error::conflict_at(&job.object, "is part of trades that have not ended; try again");
-            return self.fail_removal(job, error, cx);
-        }
-        cx.link.witness.note_path(FastPath::PackingAgain);
-        self.take_further_step(job, cx);
-    }
-
-    pub(in crate::owner) fn fail_removal(&mut self, job: Job, error: Error, cx: &mut Context) {
-        self.lift_seal(&job.object, cx.link.now);
-        self.answer(job.origin, Err(error), Some(self.books.revision), cx);
     }
 
     /// The line in which a request waits for its thing's seal to end. Only a packing that has begun passes the seal.

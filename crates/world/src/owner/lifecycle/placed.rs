@@ -4,33 +4,16 @@
 //! Both run from the timer of `_init`, so that this is still owed after a failure or a failover.
 
 use crate::context::Context;
-use crate::ledger::{INIT_TIMER, Start};
+use crate::ledger::INIT_TIMER;
 use crate::owner::Owner;
+use crate::owner::objects::starts::PLACED;
 use crate::previous;
-use crate::versions::{UPGRADE, check_fit};
+use crate::versions::check_fit;
 use lanternfall_model::things::{own_item, saved_version};
 use lanternfall_model::{Name, Packed};
 use lanternfall_script::Script;
 
-/// Marks the arguments of such an `_upgrade`.
-const PLACED: &str = "placed";
-
-impl Start {
-    pub fn is_upgrade_before_init(&self) -> bool {
-        self.is_init && self.event.name == UPGRADE && !self.event.args.field(PLACED.as_bytes()).is_empty()
-    }
-}
-
 impl Owner {
-    /// The thing has just been made from an item whose `saved` has this version.
-    pub(in crate::owner) fn place_at_version(&mut self, id: &Name, version: u32, cx: &Context) {
-        let is_other = self.books.state_version_of(id) != version;
-        self.set_state_version(id, version, cx);
-        if is_other && self.books.start_timer(id).is_none() {
-            self.plan_init(id, cx);
-        }
-    }
-
     /// For an object whose `_init` is due.
     pub(super) fn must_upgrade_first(&self, id: &Name, script: &Script, cx: &Context) -> bool {
         let version_in_item = || {

@@ -40,6 +40,15 @@ fn timer(name: Name, due_ms: u64) -> Timer {
     Timer::new(name, due_ms, None, Packed::NIL)
 }
 
+/// Marks the arguments of an `_upgrade` that comes before a placed thing's `_init`.
+pub const PLACED: &str = "placed";
+
+impl Start {
+    pub fn is_upgrade_before_init(&self) -> bool {
+        self.is_init && self.event.name == UPGRADE && !self.event.args.field(PLACED.as_bytes()).is_empty()
+    }
+}
+
 /// The timer that tries this handler again.
 pub fn timer_for(start: &Start) -> Name {
     if start.event.name == UPGRADE && !start.is_upgrade_before_init() { UPGRADE_TIMER } else { INIT_TIMER }

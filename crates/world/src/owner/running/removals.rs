@@ -11,7 +11,9 @@ use crate::owner::Owner;
 use crate::owner::running::drafts::Obstacle;
 use crate::owner::running::handlers::Handler;
 use crate::owner::running::turn::{Actions, Turn};
-use lanternfall_model::{Code, Error, Name, Set};
+use crate::request::Job;
+use lanternfall_model::protocol::Op;
+use lanternfall_model::{Code, Error, MS, Micros, Name, Set};
 use lanternfall_script::TurnEnd;
 
 impl Owner {
@@ -62,8 +64,24 @@ impl Owner {
         }
     }
 
-    /// Fails the tries of the sends with these numbers, which have had no effect. Says whether there were any.
-    pub(in crate::owner) fn stop_tries(&mut self, id: &Name, sends: Vec<u64>, cx: &mut Context) -> bool {
+    /// When the removal stops waiting for handlers, on the shard's clock.
+    pub(in crate::owner) fn end_of_patience_ms(&self, job: &Job, now: Micros) -> Option<u64> {
+        let arrived_ms = self.books.now_ms.saturating_sub((now - job.arrived) / MS);
+        job.due_ms.map(|due_ms| arrived_ms.midpoint(due_ms))
+    }
+
+    /// A packing keeps `saved`, so it must not cut a start short, even one that sleeps.
+    pub(in crate::owner) fn awaits_start(&self, job: &Job) -> bool {
+        matches!(&job.op, Op::Pack(packing) if !packing.ends_handlers) && self.has_half_done_start(&job.object)
+    }
+
+    pub(in crate::owner) fn has_handler_in_its_way(&self, job: &Job) -> bool {
+        self.is_write_kept_out(job) || self.awaits_start(job)
+    }
+
+    /// Fails the tries of the oldest sends that wait, which have had no effect. Says whether there were any.
+    pub(in crate::owner) fn stop_tries(&mut self, id: &Name, cx: &mut Context) -> bool {
+        let sends = self.first_slice_of_sends(id);
         let is_meant =
             |it: &Handler| it.retry.as_ref().and_then(|retry| retry.number()).is_some_and(|it| sends.contains(&it));
         let tries = self.handlers_of(id).filter(|it| it.is_kept_for_retry() && !it.leaves_effect() && is_meant(it));

@@ -84,6 +84,15 @@ impl Owner {
         Ok(Reply::Version(self.books.objects.get(id).expect("it has just been made").version))
     }
 
+    /// The thing has just been made from an item whose `saved` has this version.
+    fn place_at_version(&mut self, id: &Name, version: u32, cx: &Context) {
+        let is_other = self.books.state_version_of(id) != version;
+        self.set_state_version(id, version, cx);
+        if is_other && self.books.start_timer(id).is_none() {
+            self.plan_init(id, cx);
+        }
+    }
+
     /// The properties that the thing's item would have if it were packed now, unless those are the same.
     pub(in crate::owner) fn properties_after_packing(
         &self,

@@ -4,6 +4,7 @@
 //! Nothing is logged here before that entry. The verdict is kept and sent as a handler's is.
 
 use crate::context::Context;
+use crate::fast_paths::FastPath;
 use crate::owner::Owner;
 use crate::owner::trading::live::{Asker, Trade};
 use crate::request::{Caller, Job};
@@ -14,6 +15,9 @@ use lanternfall_model::protocol::Op;
 use lanternfall_model::things::{other_goods, own_item};
 use lanternfall_model::{Code, Error, Items, Legs, Name, Packed, Role, limits};
 use std::sync::Arc;
+
+/// A sealed thing still changes while its earlier trades end. A packing starts again so often for those.
+const LOST_RACES_MAX: u8 = 64;
 
 /// The vote of a receiver that a packing would flood with this creator's goods.
 fn too_many_goods(creator: &str) -> Error {
@@ -30,7 +34,8 @@ impl Owner {
             Role::Game if is_placing => Backing::of_party(&legs[0].with),
             _ => Backing::Transfer(holder.name.clone()),
         };
-        let (id, deadline) = (job.object.clone(), self.deadline_of_trade(&job, cx.link.now));
+        // The request may have waited, and its trade must end early enough for a refusal to be heard.
+        let (id, deadline) = (job.object.clone(), self.books.time_of(job.extends_to_ms(self.books.now_ms)));
         let life = self.books.life_of(&id).unwrap_or_default();
         let mut trade = self.new_trade((id, life), legs, Asker::Thing { job, deadline }, cx);
         let prepare = &mut trade.parties.0[0].prepare;
@@ -97,6 +102,33 @@ impl Owner {
             return self.fail_removal(job, error, cx);
         }
         self.pack_again(job, cx);
+    }
+
+    /// A removal's next step comes at the head of its queue. A packing's thing is sealed until then.
+    pub(in crate::owner) fn take_further_step(&mut self, mut job: Job, cx: &mut Context) {
+        if let Op::Pack(packing) = &mut job.op {
+            packing.lost_races = packing.lost_races.max(1);
+            self.seal(&job.object, cx.link.now);
+        }
+        let queue = self.queue_of(&job.object).expect("the caller found it");
+        self.schedule.queues.push_cure(queue, job);
+    }
+
+    /// The packing's trade has been aborted, since its thing is not as promised or its receiver cannot take all of it.
+    fn pack_again(&mut self, mut job: Job, cx: &mut Context) {
+        let Op::Pack(packing) = &mut job.op else { unreachable!("only a packing starts again") };
+        packing.lost_races += 1;
+        if packing.lost_races > LOST_RACES_MAX {
+            let error = Error::conflict_at(&job.object, "is part of trades that have not ended; try again");
+            return self.fail_removal(job, error, cx);
+        }
+        cx.link.witness.note_path(FastPath::PackingAgain);
+        self.take_further_step(job, cx);
+    }
+
+    pub(in crate::owner) fn fail_removal(&mut self, job: Job, error: Error, cx: &mut Context) {
+        self.lift_seal(&job.object, cx.link.now);
+        self.answer(job.origin, Err(error), Some(self.books.revision), cx);
     }
 
     /// A thing's script decides what the thing holds. So goods that it brings along must not take the room that its receiver
