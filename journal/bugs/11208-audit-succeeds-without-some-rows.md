@@ -10,4 +10,4 @@
 
 **Test.** `audit_prints_what_a_copy_has_and_fails_for_whatever_it_lacks` and `audit_fails_for_a_time_that_some_part_has_not_reached`, in `http/archive_folder.rs`.
 
-**Cost.** An idle archiver now writes its cursor each second. `--until` with the present time exits with 1. A file that was lost from a folder of 0.4.0 before the upgrade goes unseen. `rclone` still skips the newest file on a slow line, since that file grows.
+**Cost.** An idle archiver now writes its cursor each second. `--until` with the present time exits with 1. A file that was lost from a folder of 0.4.0 before the upgrade goes unseen. On a slow line `rclone` copies the growing file only with `--local-no-check-updated`, which the manual now names.

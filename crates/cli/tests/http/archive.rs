@@ -210,6 +210,12 @@ async fn each_row_is_archived_once_while_nodes_join_and_die_and_archivers_are_ki
     parts[2].next_backup();
     cluster.kill(3);
     parts[1].next_backup();
+    // A busy machine trades slowly, so this only gives up if no more rows come.
+    let mut archived = 0;
+    while archived <= 10 * ids.len() {
+        archived =
+            wait_for("more rows", || Some(json_lines(&try_audit(dir.path(), &[])).len()).filter(|it| *it > archived));
+    }
     drop(parts);
     cluster.restart(3);
     end.send(true).unwrap();

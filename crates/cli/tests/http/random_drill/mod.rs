@@ -27,6 +27,8 @@ const KEEP_DAYS: i64 = 45;
 /// A store of so many keys takes several writes.
 const LARGE: usize = 4_200;
 
+type Action = fn(&mut Drill);
+
 struct Drill {
     rng: Rng,
     cluster: Cluster,
@@ -85,7 +87,7 @@ impl Drill {
 
     fn step(&mut self) {
         self.model.step += 1;
-        let actions: [(&str, fn(&mut Drill)); 12] = [
+        let actions: [(&str, Action); 12] = [
             ("a change", Drill::change),
             ("a change", Drill::change),
             ("a payment", Drill::pay),
