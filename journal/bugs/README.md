@@ -754,3 +754,4 @@ Up to 94 they are the bugs of 62b93f0, ranked within their kinds. Those from 100
 | [11309](11309-a-rollback-closed-objects-with-no-warning.md) | A rollback closed objects or revived barred handlers, with no warning | Fixed |
 | [11310](11310-a-suspension-denied-a-call-back.md) | A suspension denied a call back to a paid handler | Fixed |
 | [11311](11311-a-revert-ended-paid-callers.md) | A revert ended the paid callers of the object that it had closed | Fixed |
+| [11312](11312-slow-trades-timed-out-a-paid-count.md) | A stream of slow trades timed out a paid count | Fixed |

@@ -56,6 +56,12 @@ local steps: { [string]: (any, any) -> () } = {
     fresh_read = function(_, args)
         world.read(args.player, { fresh = true })
     end,
+    donate = function(_, args)
+        world.trade({ with = args.desk, give = { tip = 1 } })
+    end,
+    count = function(_, args)
+        world.count(args.desk, "tip")
+    end,
     tip = function(_, args)
         world.trade({ with = args.player, give = { tip = 1 } })
     end,

@@ -167,6 +167,20 @@ fn a_callees_wait_in_its_own_queue_times_out_no_caller() {
 }
 
 #[test]
+fn a_stream_of_slow_trades_times_out_no_count() {
+    // The counters are in the crowd's shard, in their target's, and in a third.
+    for node in [1, 2, 3] {
+        let mut fair = Fair::new();
+        let (closing_ms, mut delays) = (fair.in_ms(4_000), 1..);
+        fair.admit(1, 200, closing_ms, || vec!["toil", "fresh_read", "toil", "donate", "nap", "toil", "donate"]);
+        fair.admit(node, 20, closing_ms, || [vec!["nap"; delays.next().unwrap()], vec!["count"]].concat());
+        fair.slow_down();
+        fair.await_ends(300 * SECOND);
+        assert_eq!(fair.winners(), 220, "{node}");
+    }
+}
+
+#[test]
 fn a_wait_for_a_rival_times_out_no_other_branch() {
     let mut fair = Fair::new();
     let [shop, books, board] = ["shop", "books", "board"].map(|name| fair.make(1, name));

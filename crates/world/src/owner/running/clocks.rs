@@ -2,7 +2,7 @@
 //!
 //! | The call | Its clock runs | And starts anew |
 //! |---|---|---|
-//! | A read | While it waits for a fetch or a verdict, and not while its handler waits to look | |
+//! | A read | While it waits for a fetch or a verdict, and not while its handler waits to look | For a count that must finish: when verdicts come, and newer trades are in its way |
 //! | A trade | Until it has all its votes | If those lapse before its handler could take them |
 //! | A write or call | Until its receipt has come | Whenever its target says that it only waits its turn (`queued_calls`) |
 //! | One that knocks or asks first | Until that has been answered (`gate::waiting`) | Likewise |
@@ -12,6 +12,7 @@
 use crate::context::Context;
 use crate::ledger::{Awaited, Wait};
 use crate::owner::Owner;
+use crate::owner::memory::shortage::PATIENCE_MS;
 use crate::owner::running::handlers::Handler;
 use lanternfall_model::{MS, Micros};
 use lanternfall_script::Ticket;
@@ -51,6 +52,24 @@ impl Owner {
             self.wake(id, ticket);
         }
         is_answered
+    }
+
+    /// A wait is due. Trades that each take longer than a count's bound can keep it waiting, though every verdict comes in time.
+    /// A stranger could go on with such trades, so this has a bound.
+    pub(super) fn spare_if_verdicts_come(&mut self, id: u64, ticket: Ticket, now: Micros) -> bool {
+        let handler = self.running.handlers.get_mut(id);
+        let timeout_ms = handler.wait(ticket).expect("it is due").time_allowed_ms();
+        let must_finish = handler.waits_its_turn(timeout_ms);
+        let wait = handler.wait(ticket).expect("it is due");
+        let Awaited::Read { attempt, .. } = &wait.on else { return false };
+        let left_ms = (attempt.arrived_at + timeout_ms * MS).saturating_sub(now) / MS;
+        let is_spared = must_finish
+            && (attempt.is_held && attempt.arrived_at > attempt.asked)
+            && (left_ms > 0 && now < attempt.asked + PATIENCE_MS * MS);
+        if is_spared {
+            (wait.due_ms, wait.is_timed) = (self.books.due_in(left_ms), true);
+        }
+        is_spared
     }
 
     /// A trade's votes are about to lapse. Says whether it should ask again now. If its handler could not take the next votes
