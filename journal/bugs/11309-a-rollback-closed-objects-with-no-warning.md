@@ -6,8 +6,8 @@
 
 **Cause.** The script's home asked neither question. A deploy of the older file closed the objects in the same way.
 
-**Fix.** The home refuses a rollback or a deploy that lowers `state_version`, unless it is forced, and says what would close. It also refuses a rollback to a version that is older than the check of sleeps and may wait.
-That check is too slow for the core, so the refusal asks for a deploy of the same source, which is checked.
+**Fix.** The home refuses a rollback or a deploy that lowers `state_version`, unless it is forced, and says what would close. It also refuses a rollback to a version that has a barred handler.
+That check is too slow for the core, so the rollback waits for `searches.rs`. A first form refused every old version that may wait, which broke sound rollbacks.
 
 The mark of force travels in `replaces`, so that every format can carry it. An owner of 0.4.0 answers `invalid` to it, and needs no force.
 

@@ -7,12 +7,18 @@ use crate::context::Link;
 use crate::{DiskJob, Output};
 use lanternfall_log::Lane;
 use lanternfall_model::Map;
-use lanternfall_script::{Barred, Engine, Script};
+use lanternfall_script::{Barred, Engine, Finding, Script};
 use std::sync::Arc;
 
-/// Whether the search has ended, by the script's hash.
+/// By the script's hash.
 #[derive(Default)]
-pub struct Searches(Map<u128, bool>);
+pub struct Searches(Map<u128, Search>);
+
+enum Search {
+    Running,
+    /// With the first reason for which a handler is barred.
+    Ended(Option<Box<Finding>>),
+}
 
 pub struct Searched {
     hash: u128,
@@ -21,7 +27,14 @@ pub struct Searched {
 
 impl Searches {
     pub fn is_needed(&self, script: &Script) -> bool {
-        !script.keeps_tables() && !script.handlers.is_empty() && self.0.get(&script.hash) != Some(&true)
+        !script.keeps_tables()
+            && !script.handlers.is_empty()
+            && !matches!(self.0.get(&script.hash), Some(Search::Ended(_)))
+    }
+
+    /// For a script that needs no more search.
+    pub fn first_finding(&self, script: &Script) -> Option<&Finding> {
+        if let Search::Ended(finding) = self.0.get(&script.hash)? { finding.as_deref() } else { None }
     }
 
     /// Does nothing if it has begun already.
@@ -31,12 +44,12 @@ impl Searches {
                 Box::new(Searched { hash: script.hash, barred: Barred::of(&script) })
             });
             link.outputs.push_back(Output::Disk(search));
-            false
+            Search::Running
         });
     }
 
     pub fn end(&mut self, Searched { hash, barred }: Searched, engine: &mut Engine) {
-        self.0.insert(hash, true);
+        self.0.insert(hash, Search::Ended(barred.first().cloned().map(Box::new)));
         engine.note_barred(hash, barred);
     }
 }

@@ -3,7 +3,7 @@
 use lanternfall_model::mending::CLOSED_FOR_MENDING;
 use lanternfall_model::source::{DELETED_SOURCE, DROPPED_MARK};
 use lanternfall_model::{Code, Error, Name, Packed, Value, format_name, limits, wire};
-use lanternfall_script::{Script, Sealed};
+use lanternfall_script::{Finding, Script, Sealed};
 use std::cmp::Ordering;
 
 pub use lanternfall_model::source::{LATER, plain_name};
@@ -137,16 +137,14 @@ pub fn check_not_lower(from: u32, script: &Script) -> Result<(), Error> {
     Ok(())
 }
 
-/// For a rollback that is not forced. The check itself is too slow for a node's core.
-pub fn check_not_barred(script: &Script) -> Result<(), Error> {
-    if !script.keeps_tables() && lanternfall_script::may_have_gaps(&String::from_utf8_lossy(&script.source)) {
-        return Err(Code::Conflict.because(format!(
-            "that version of {} is older than the check of sleeps. Its handlers that fail the check would get `script_error`, \
-             which ends paid callers half-way. Deploy its source, which is checked, or, {HOW_TO_FORCE}",
-            script.name
-        )));
-    }
-    Ok(())
+/// For a rollback that is not forced, to a version with this reason to bar a handler.
+pub fn barred_version(script: &Script, finding: &Finding) -> Error {
+    Code::Conflict.because(format!(
+        "that version of {} has a handler that fails the check of sleeps. It would get `script_error`, which ends paid callers \
+         half-way. Mend its source and deploy that, or, {HOW_TO_FORCE}. The check says: {}",
+        script.name,
+        finding.to_error(&script.name).message
+    ))
 }
 
 /// Checks that the script can take an object whose state has this version, at once or after its `_upgrade`.

@@ -113,7 +113,7 @@ fn an_object_with_half_an_upgrade_is_left() {
     let scene = Scene::with_bank(SCRIPT);
     scene.back_up();
     scene.wait_for_failing_upgrade();
-    scene.cluster.ok(1, "POST", "/v1/scripts/bank/rollback", "");
+    scene.cluster.ok(1, "POST", "/v1/scripts/bank/rollback?force=true", "");
     assert_eq!((scene.revert(BANK, &[]), scene.gold()), ((1, "left".into()), json!(500)));
 
     wait_for("a new start", || {

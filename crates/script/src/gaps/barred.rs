@@ -35,6 +35,12 @@ impl Barred {
         (barred, review.steps)
     }
 
+    /// The earliest reason of any handler.
+    pub fn first(&self) -> Option<&Finding> {
+        let named = self.named.keys().filter_map(|handler| self.reason(handler));
+        named.chain(&self.others).min()
+    }
+
     pub(super) fn reason(&self, handler: &str) -> Option<&Finding> {
         self.named.get(handler).unwrap_or(&self.others).as_ref().filter(|_| !is_start(handler))
     }

@@ -35,7 +35,7 @@ local steps: { [string]: (any, any) -> () } = {
     end,
     map = function()
         for _ = 1, 8 do
-            buffer.create(250_000)
+            assert(buffer.len(buffer.create(250_000)) > 0, "it has its bytes")
         end
     end,
     write = function(_, args)

@@ -307,6 +307,12 @@ fn a_rollback_or_a_deploy_that_would_end_paid_callers_is_refused_unless_it_is_fo
     cluster.deploy("old", "return {}").unwrap();
     assert!(cluster.call(&id, Op::Rollback).unwrap_err().message.contains("check of sleeps"));
     cluster.call(&id, forced_op(Wanted::Previous)).unwrap();
+
+    // A version that is as old, and passes the check, needs no force.
+    let (id, sound) = (script_object_id(OPERATOR, "sound"), "return { go = function() world.sleep(1) end }");
+    cluster.call(&id, Op::RestoreScript { source: sound.into(), is_unversioned: false }).unwrap();
+    cluster.deploy("sound", "return {}").unwrap();
+    cluster.call(&id, Op::Rollback).unwrap();
 }
 
 /// One failover at a time leaves every target's shard serving within a call's time, so no handler has a cause to end.

@@ -9,6 +9,7 @@ use crate::ledger::Kind;
 use crate::owner::Owner;
 use crate::owner::code::scripts::homes;
 use crate::owner::schedule::queue::Work;
+use crate::request::Job;
 use indexmap::IndexSet;
 use lanternfall_model::{MS, Map, Micros, Name, NodeId, Seeded};
 use lanternfall_script::{CodeKey, Script};
@@ -85,6 +86,13 @@ impl Owner {
     pub(in crate::owner) fn wait_for_load(&mut self, kind: u32, work: Work, cx: &mut Context) {
         self.rest_until_loaded(kind, cx);
         self.schedule.queues.put_back(self.schedule.queues.of_kind(kind), vec![work], cx.link.now);
+    }
+
+    /// For a rollback that has just been taken from its queue.
+    pub(in crate::owner) fn wait_for_search(&mut self, job: Job, cx: &Context) {
+        let queue = self.queue_of(&job.object).expect("the script has versions");
+        self.schedule.queues.rest_for_code(queue, cx.link.now + SEARCH_PATIENCE);
+        self.schedule.queues.put_back(queue, vec![Work::Request(job)], cx.link.now);
     }
 
     /// Says whether the kind's code is not in memory. If so, its queue rests.

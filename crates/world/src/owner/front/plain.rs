@@ -77,8 +77,14 @@ impl Owner {
                 return self.perform_backup(job, cx);
             }
             &Op::Failed(op) => self.perform_on_failed(&job.caller, id, op, cx),
+            Op::Rollback if self.begins_to_search_version(id, &Revision::ROLLBACK, cx) => {
+                return self.wait_for_search(job, cx);
+            }
             Op::Rollback => self.roll_back(id, &Revision::ROLLBACK, cx),
             Op::Revise(revision) if revision.source().is_some() => return self.begin_compile(job, cx),
+            Op::Revise(revision) if self.begins_to_search_version(id, revision, cx) => {
+                return self.wait_for_search(job, cx);
+            }
             Op::Revise(revision) => self.roll_back(id, revision, cx),
             Op::Place(placing) => {
                 let (from, outcome) = (self.region_of_avatar(id), self.place_avatar(id, placing, cx));
