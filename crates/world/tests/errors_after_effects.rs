@@ -28,7 +28,8 @@ fn kind_of_call<'a>(before: &'a str, after: &'a str) -> Option<&'a str> {
     let given = after.trim_start().strip_prefix("Code::").and_then(|it| it.split_once(',')).map(|it| it.0);
     let receiver = before.strip_suffix('.').map(|it| last_name(it.trim_end()).0).filter(|_| name == "because");
     let is_maker = MAKERS.contains(&name) && !before.ends_with("fn ") && !(name == "limit" && before.ends_with('.'));
-    given.or(receiver).filter(|code| CODES.contains(code)).or(is_maker.then_some(name))
+    // A code that is worked out first may be any of them.
+    given.or(receiver).filter(|code| CODES.contains(code) || *code == "code").or(is_maker.then_some(name))
 }
 
 /// The start of the call's first string, or else the function that the call is in.
