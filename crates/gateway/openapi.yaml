@@ -991,10 +991,10 @@ paths:
             schema: { type: object, required: [creator, to], properties: { creator: { type: string }, to: { type: string } } }
       responses:
         "200":
-          description: The region is clear only if `found` is 0.
+          description: The region is clear only if `found` is 0. `reason` says why an object was left, if one was.
           content:
             application/json:
-              schema: { type: object, required: [found, evicted], properties: { found: { type: integer }, evicted: { type: integer } } }
+              schema: { type: object, required: [found, evicted], properties: { found: { type: integer }, evicted: { type: integer }, reason: { type: [string, "null"] } } }
         default: { $ref: "#/components/responses/Error" }
   /v1/creators/{name}/objects:
     get:

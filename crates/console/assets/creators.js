@@ -45,18 +45,21 @@ async function listObjects(name) {
  * @param {string} to
  */
 async function evict(region, creator, to) {
-  let [total, rounds] = [0, 0];
+  let [total, rounds, why] = [0, 0, ""];
   while (rounds <= EVICTION_ROUNDS) {
-    /** @type {{ answer: { found: number, evicted: number } }} */
+    /** @type {{ answer: { found: number, evicted: number, reason: string | null } }} */
     const { answer } = await change("POST", url`/v1/regions/${region}/evict`, { creator, to });
     if (answer.found === 0) {
       if (total === 0) await checkCreator(creator);
       return note(`Evicted ${total} objects of ${creator} from ${region}.`);
     }
     total += answer.evicted;
+    why = answer.reason ?? "new ones keep coming";
     if (answer.evicted < FULL_PAGE) rounds += 1;
   }
-  throw new Error(`Evicted ${total} objects, but ${creator} still has some there. Suspend the creator, and try again.`);
+  throw new Error(
+    `Evicted ${total} objects, but ${creator} still has some there: ${why}. Suspend the creator, and try again.`,
+  );
 }
 
 function evictForm() {

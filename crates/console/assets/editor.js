@@ -203,7 +203,11 @@ export function editor(signal, name, creator, isInUse, onChange) {
     const question = `That version's state_version is ${then}. Every object that has reached ${now} will refuse its events. Roll back?`;
     if (then < now && !confirm(question)) return null;
     const [before, force] = [deployed, then < now ? "&force=true" : ""];
-    const hash = await revise("POST", `${path}/rollback${query}` + url`&to=${to}` + force, (found) => found?.hash === to);
+    const hash = await revise(
+      "POST",
+      `${path}/rollback${query}` + url`&to=${to}` + force,
+      (found) => found?.hash === to,
+    );
     await refresh(true);
     if (draft?.base === before && current === hash && !signal.aborted) keep({ ...draft, base: deployed });
     return `Rolled back to ${hash.slice(0, 12)}.`;

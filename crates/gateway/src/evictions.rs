@@ -104,6 +104,6 @@ pub(crate) async fn first_page(caller: Caller, Path(region): Path<Name>, body: B
     let (Order { creator, to }, caller) = (caller.json(body).await?, &caller);
     let eviction = Eviction { region, creator, to, ask: |id: Name, op| async move { caller.read(&id, op).await } };
     eviction.check(caller.gateway.map().await?.format).await?;
-    let EvictedPage { found, evicted, .. } = eviction.page(Name::default()).await?;
-    Ok(Json(json!({ "found": found, "evicted": evicted })))
+    let EvictedPage { found, evicted, failure, .. } = eviction.page(Name::default()).await?;
+    Ok(Json(json!({ "found": found, "evicted": evicted, "reason": failure.map(|error| error.message) })))
 }

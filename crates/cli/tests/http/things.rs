@@ -340,6 +340,9 @@ fn an_eviction_gives_up_on_a_creator_who_keeps_minting_until_she_is_suspended() 
     load(&cluster, [first, json!({ "id": "vault" })].into_iter());
     let evict = || run(&cluster, &["evict", "plot", "--creator", "wren", "--to", "vault"]);
     assert!(refusal(&mut evict()).contains("lanternfall creator suspend wren"));
+    let page = || cluster.ok(1, "POST", "/v1/regions/plot/evict", json!({ "creator": "wren", "to": "vault" }));
+    let left = wait_for("the route's reason", || Some(page()).filter(|page| page["reason"].is_string()));
+    assert_eq!((&left["found"], &left["evicted"]), (&json!(1), &json!(0)));
     cluster.ok(1, "PUT", "/v1/creators/wren", json!({ "suspended": true }));
     succeed(evict());
     assert_eq!(cluster.ok(1, "GET", "/v1/regions/plot/objects", "")["ids"], json!([]));
