@@ -22,4 +22,12 @@ All attempts now pass one queue, in which a call keeps its place through its res
 
 ## Rates
 
-To be measured.
+One process with 2,000 callers sent changes to 1,000 objects on four nodes (`scripts/measure-http --event count`), with the libraries of 0.4.0 and the new ones in turn.
+These are the medians and ranges of five runs of 4 s. The nodes were a debug build, on a machine with two busy threads for each core, so the figures are rough.
+
+| Library | Events a second, before | After | Its own µs for an event, before | After |
+|---|---|---|---|---|
+| Python, asyncio | 9,700 (2,900 to 10,900) | 6,700 (2,000 to 10,500) | 97 | 125 |
+| TypeScript | 14,700 (12,500 to 20,700) | 11,400 (5,500 to 13,600) | 48 | 67 |
+
+TypeScript was slower in all five pairs, and Python in four. So a client at full speed loses about a quarter. The Rust and C clients were not measured.
