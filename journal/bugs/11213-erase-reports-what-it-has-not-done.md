@@ -10,4 +10,6 @@
 
 **Test.** `an_erasure_leaves_no_delivery_that_could_become_a_failure`, `a_name_that_is_only_mentioned_is_not_erased` and `an_erasure_ends_a_handler_that_sleeps`, in `http/erasures.rs`.
 
+**Failed try.** The first fix emptied the avatar before the delete, and that write timed out behind a handler that held it. Now only the items must go first. See `an_erasure_ends_a_handler_that_keeps_writes_out`.
+
 **Cost.** Such an avatar is absent for the moment between two requests, in which a payment to it would fail.

@@ -12,6 +12,8 @@ use std::process::Command;
 const BODY: &str = r#"return {
     nap = function(self, event) self.state.naps = true; world.sleep(event.args); self.state._address = "Elm Street" end,
     letter = function(_, event) error({ code = event.args, message = "the mailbox is away" }) end,
+    rest = function() world.sleep(500) end,
+    chat = function(self) self.state.chats = true; for _ = 1, 1000 do world.call("town:post", "rest") end end,
     post = function(_, event) world.send("ada", "letter", event.args) end,
 }"#;
 
@@ -163,5 +165,34 @@ fn revert_sets_a_returned_player_back_only_to_a_backup_from_after_her_erasure() 
         let options = ["ada", "--apply", "--at", backup["time"].as_str().unwrap()];
         assert_eq!(succeed(with(command("revert", &cluster, &dir), &options))["status"], status);
         assert_eq!(ada(&cluster)[0], json!({ "erased": true, "level": level }));
+    }
+}
+
+#[test]
+fn an_erasure_ends_a_handler_that_keeps_writes_out() {
+    let (cluster, dir) = start();
+    archive_once(&cluster, &dir, &[]);
+    Visitor::operator(&cluster, 1).send("POST /v1/objects/ada/events/chat?timeout_ms=300", "{}");
+    wait_for("the chat", || ada(&cluster)[0].get("chats").cloned());
+    succeed(erase(&cluster, "ada", &dir));
+    assert_eq!(ada(&cluster), empty());
+}
+
+#[test]
+fn an_erasure_reaches_the_backups_of_a_player_whose_avatar_has_since_been_deleted_or_made_again() {
+    for case in ["deleted", "reverted", "erased with another archive"] {
+        let (old, dir) = start();
+        old.ok(1, "PATCH", "/v1/objects/ada", json!({ "burn": { "coins": 5 } }));
+        let (first, other) = (archive_once(&old, &dir, &[]), dir.with_extension("other"));
+        archive_once(&old, &other, &[]);
+        old.ok(1, "DELETE", "/v1/objects/ada", "");
+        match case {
+            "deleted" => {}
+            "reverted" => _ = succeed(with(command("revert", &old, &dir), &["ada", "--apply"])),
+            _ => _ = succeed(erase(&old, "ada", &other)),
+        }
+        archive_once(&old, &dir, &[]);
+        succeed(erase(&old, "ada", &dir));
+        assert_eq!(ada(&restored(&dir, &["--at", first["time"].as_str().unwrap()])), empty(), "{case}");
     }
 }

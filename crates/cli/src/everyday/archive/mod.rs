@@ -14,6 +14,7 @@ mod frames;
 mod history;
 pub mod meeting;
 mod pruning;
+pub mod searching;
 mod sorting;
 mod taking;
 

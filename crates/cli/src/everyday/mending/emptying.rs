@@ -10,8 +10,13 @@ use lanternfall_model::presence::Placing;
 use lanternfall_model::protocol::{Create, Op, RecentTransfers, Reply, Supply, Write};
 use lanternfall_model::things::{Packing, is_thing, owner_of};
 use lanternfall_model::{ATTACHMENT_MARK, Code, Error, Items, Name, OPERATOR, Set, format_name};
+use std::time::{Duration, Instant};
 
 pub const AT_ONCE: usize = 32;
+/// For a write that a handler may be keeping out.
+const BRIEF_MS: u32 = 2_000;
+/// A delete ends a handler that has kept it out for a minute.
+const DELETE_PATIENCE: Duration = Duration::from_secs(150);
 
 /// One life of an avatar. If another player takes the name meanwhile, the erasure fails and leaves that one alone.
 pub struct Player<'a> {
@@ -52,35 +57,59 @@ impl<'a> Player<'a> {
             Ok(())
         });
         match stopped.await {
-            // A handler that does not end keeps the script there, until `finish` deletes the avatar.
-            Err(error) if error.code != Code::Conflict => Err(error),
-            _ => persistently(async || self.clear().await).await,
+            Ok(()) => persistently(async || self.clear().await).await,
+            // A handler that does not end keeps the script there, and may keep writes out, until `finish` deletes the avatar.
+            Err(error) if error.code == Code::Conflict => {
+                _ = Player { world: World { timeout_ms: BRIEF_MS, ..self.world }, ..*self }.clear().await;
+                persistently(async || self.burn().await).await.map(|live| live.view.version)
+            }
+            Err(error) => Err(error),
         }
     }
 
-    /// Packs these things, and deletes the attachments. Returns the avatar's version, from a reading that finds it empty.
-    pub async fn finish(&self, things: &[Name]) -> Result<u64, Error> {
+    /// Packs these things, and deletes the attachments. Returns the avatar's version and life, from a reading that finds it empty.
+    pub async fn finish(&self, things: &[Name]) -> Result<(u64, u32), Error> {
         let (world, avatar) = (self.world, self.avatar);
         let placed = stream::iter(things).map(Ok);
         placed.try_for_each_concurrent(AT_ONCE, |id| persistently(async move || pack(world, id).await)).await?;
-        persistently(async || {
+        let began = Instant::now();
+        let attempt = async || {
             if delete_attachments(world, avatar).await? {
                 return Err(Error::conflict_at(avatar, "keeps getting new attachments"));
             }
             // Its things and attachments may have sent it something.
-            self.clear().await?;
-            let live = self.read().await?;
-            if live.view.script.is_some() {
+            let live = self.burn().await?;
+            while live.view.script.is_some() {
                 // A delete ends the handlers. Both requests leave at once, so that the name is free for the shortest time.
-                let (deleted, made) =
-                    tokio::join!(world.ask(avatar, guard_of(&live).around(Guarded::Delete)), self.make());
-                deleted.and(made)?;
+                let delete = world.ask(avatar, guard_of(&live).around(Guarded::Delete));
+                let (asked, (deleted, made)) = (Instant::now(), tokio::join!(delete, self.make()));
+                let has_waited = asked.elapsed().as_millis() >= (world.timeout_ms / 3).into();
+                if deleted.is_ok() || !has_waited || began.elapsed() > DELETE_PATIENCE {
+                    deleted.and(made)?;
+                    break;
+                }
             }
+            self.clear().await?;
             clear_failures(world, avatar).await?;
             let live = self.read().await?;
-            if is_empty(&live) { Ok(live.view.version) } else { Err(Error::conflict_at(avatar, "keeps changing")) }
-        })
-        .await
+            if is_empty(&live) {
+                Ok((live.view.version, live.standing.life))
+            } else {
+                Err(Error::conflict_at(avatar, "keeps changing"))
+            }
+        };
+        persistently(attempt).await
+    }
+
+    /// Returns the avatar as it was before.
+    async fn burn(&self) -> Result<Live, Error> {
+        let live = self.read().await?;
+        if !live.view.items.is_empty() {
+            let mend =
+                Mend { supply: Supply { burn: live.view.items.counts(), ..Supply::default() }, ..Mend::default() };
+            self.world.mend(self.avatar, guard_of(&live), mend).await.map_err(|it| as_conflict(self.avatar, it))?;
+        }
+        Ok(live)
     }
 
     async fn make(&self) -> Result<(), Error> {

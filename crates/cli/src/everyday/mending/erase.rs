@@ -1,12 +1,12 @@
 //! `lanternfall erase`: leaves only an empty avatar of a player, and lists what else mentions the name.
 
 use super::emptying::{AT_ONCE, Player, placed_since};
-use super::erased::{Erased, Erasure, Erasures};
+use super::erased::{self, Erased, Erasure, Erasures};
 use super::export::{line_of_object, lines_of_store, mentions};
 use super::live::{World, persistently};
 use super::saved::Saved;
 use crate::everyday::Common;
-use crate::everyday::archive::{check_operator, folder::Folder};
+use crate::everyday::archive::{check_operator, folder::Folder, searching::newest_record};
 use crate::everyday::backup::progress;
 use crate::terminal::{json, warn};
 use anyhow::{Context, Result, bail, ensure};
@@ -15,7 +15,7 @@ use lanternfall_client::Client;
 use lanternfall_model::backup::Object;
 use lanternfall_model::presence::check_bare;
 use lanternfall_model::things::{is_thing, owner_of};
-use lanternfall_model::{Code, Map, Name, is_of_avatar, region_of};
+use lanternfall_model::{Code, Map, Name, OPERATOR, is_of_avatar, region_of};
 use serde_json::Value as Json;
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
@@ -50,14 +50,20 @@ pub async fn run(Args { avatar, from }: Args, common: &Common) -> Result<()> {
     ensure!(saved.world().is_none_or(|it| it == own_world), "{} is of another world. {advice}", from.display());
     let (own, others) = find_mentions(&mut saved, &avatar)?;
     let player = Player::find(world, &avatar).await?;
-    if player.life.is_none() && own.is_empty() && !list.has(&avatar) {
+    let mut lives = BTreeSet::from_iter(player.life);
+    // An avatar that is gone, or that was erased without this archive, stands for the last player who had the name.
+    if from.is_dir() && player.life.is_none_or(|life| player.was_erased && !list.knows_life(&avatar, life)) {
+        let is_player = |it: &Object| it.creator == OPERATOR && it.state != erased::mark();
+        lives.extend(newest_record(&Folder::open(&from)?, &avatar, is_player)?.and_then(|it| Some(it.life? as u32)));
+    }
+    if lives.is_empty() && own.is_empty() && !list.has(&avatar) {
         let ids = BTreeSet::from_iter(others.values().flatten().filter_map(|line| line["id"].as_str()));
         let ids = Vec::from_iter(ids.into_iter().take(NAMED)).join(", ");
         let hint = if ids.is_empty() { ids } else { format!(". These objects mention the name: {ids}") };
         bail!(Code::NotFound.because(format!("neither the world nor the backup has anything of {avatar}{hint}")));
     }
     let saved_life = own.get(&avatar).copied().flatten();
-    let lives = list.lives_for(&avatar, player.life.or(saved_life), player.was_erased);
+    let lives = list.lives_with(&avatar, lives);
     if !lives.is_empty() && saved_life.is_some_and(|life| !lives.contains(&life)) {
         warn(format_args!(
             "warning: the backup has an earlier avatar {avatar}, since deleted, which a restore would bring back"
@@ -66,18 +72,20 @@ pub async fn run(Args { avatar, from }: Args, common: &Common) -> Result<()> {
     if !from.is_dir() {
         warn("warning: a restore of an earlier backup's file brings the player back, so erase them again after one");
     }
-    let mut note = |version| match from.is_dir() {
+    let mut note = |version, lives: &BTreeSet<u32>| match from.is_dir() {
         true => list.add(&from, Erasure { avatar: avatar.clone(), lives: lives.clone(), version }),
         false => Ok(()),
     };
     // If this run dies, the next must know whom it was erasing.
-    note(0)?;
+    note(0, &lives)?;
     let erasure = async {
         // From here on, the erasure cannot be called off.
-        note(player.stop().await?)?;
+        note(player.stop().await?, &lives)?;
         let (mut things, is_all) = persistently(async || placed_since(world, &avatar, saved.unix_ms()).await).await?;
         things.extend(own.into_keys().filter(|id| is_thing(id)));
-        note(player.finish(&Vec::from_iter(things)).await?).map(|()| is_all)
+        let (version, last_life) = player.finish(&Vec::from_iter(things)).await?;
+        let all_lives = lives.iter().copied().chain((!lives.is_empty()).then_some(last_life)).collect();
+        note(version, &all_lives).map(|()| is_all)
     };
     let has_all_things = erasure.await.with_context(|| format!("{avatar} is not wholly erased; run this again"))?;
 
@@ -94,7 +102,17 @@ pub async fn run(Args { avatar, from }: Args, common: &Common) -> Result<()> {
 }
 
 /// For a restore from an archive.
-pub async fn erase_again(client: &Client, Erased { avatars, things }: &Erased, timeout_ms: u32) -> Result<()> {
+pub async fn erase_again(
+    client: &Client,
+    Erased { avatars, namesakes, things }: &Erased,
+    timeout_ms: u32,
+) -> Result<()> {
+    for avatar in namesakes {
+        warn(format_args!(
+            "warning: {avatar} was erased, but this backup has an earlier avatar of that name, which is restored. If that is the \
+             same player, erase them again"
+        ));
+    }
     if avatars.is_empty() {
         return Ok(());
     }

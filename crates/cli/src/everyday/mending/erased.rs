@@ -1,6 +1,7 @@
 //! Who has been erased: the mark on an avatar, an archive's list of erasures, and what a restore leaves out for them.
 //!
-//! An erasure applies to one life of an avatar, and to the backups from before its end. Versions tell those, and no clock does.
+//! An erasure applies to one player's lives of an avatar, and to the backups from before its end. Versions tell those, and no
+//! clock does. A player has several lives if `revert` or `erase` has made her avatar again.
 
 use crate::everyday::archive::folder::unless_absent;
 use anyhow::{Context, Result};
@@ -42,7 +43,7 @@ pub struct Erasure {
     pub avatar: Name,
     /// The lives of the avatar that were erased. Without any, it applies to every life.
     pub lives: BTreeSet<u32>,
-    /// The avatar's version once it was empty, or 0 if the run has only begun.
+    /// The avatar's version once it was empty, or 0 in a record that only says that those lives are one player's.
     pub version: u64,
 }
 
@@ -53,14 +54,16 @@ pub struct Erasures {
     names: Vec<Name>,
     /// In order of slot. Version 0.4.0 listed names with no terms.
     terms: BTreeMap<(Slot, Name), Vec<Erasure>>,
-    /// Those of the latest run for each avatar, even if that run changed nothing.
-    last_lives: Map<Name, BTreeSet<u32>>,
+    /// For each name, sets of lives that are one player's.
+    players: Map<Name, Vec<BTreeSet<u32>>>,
 }
 
 /// Whom a restore must erase again.
 #[derive(Default)]
 pub struct Erased {
     pub avatars: Vec<Name>,
+    /// These names were erased after the backup, but it has another life of each, which it keeps.
+    pub namesakes: Vec<Name>,
     /// What they have placed in the backup, by owner.
     pub things: Map<Name, Vec<Name>>,
 }
@@ -68,6 +71,7 @@ pub struct Erased {
 impl Erased {
     pub fn and(mut self, other: Erased) -> Erased {
         self.avatars.extend(other.avatars);
+        self.namesakes.extend(other.namesakes);
         other.things.into_iter().for_each(|(owner, things)| self.things.entry(owner).or_default().extend(things));
         self
     }
@@ -96,7 +100,7 @@ impl Erasures {
     }
 
     fn take(&mut self, erasure: Erasure) {
-        self.last_lives.insert(erasure.avatar.clone(), erasure.lives.clone());
+        self.players.entry(erasure.avatar.clone()).or_default().push(erasure.lives.clone());
         if let Some(erasures) = self.terms.get_mut(&key_of(&erasure.avatar)).filter(|_| erasure.version > 0) {
             erasures.push(erasure);
         }
@@ -116,14 +120,21 @@ impl Erasures {
         self.names.iter().filter(|name| avatars.contains(name)).cloned().collect()
     }
 
-    /// The lives that an erasure of this one applies to. An avatar that `erase` has made stands for the player before it.
-    pub fn lives_for(&self, avatar: &Name, life: Option<u32>, was_erased: bool) -> BTreeSet<u32> {
-        let is_unbounded = self.terms.get(&key_of(avatar)).is_some_and(Vec::is_empty);
-        match self.last_lives.get(avatar).filter(|_| was_erased || life.is_none()) {
-            _ if is_unbounded => BTreeSet::new(),
-            Some(last) if last.is_empty() => BTreeSet::new(),
-            last => last.into_iter().flatten().copied().chain(life).collect(),
+    pub fn knows_life(&self, avatar: &Name, life: u32) -> bool {
+        self.players.get(avatar).is_some_and(|players| players.iter().any(|lives| lives.contains(&life)))
+    }
+
+    /// All lives of the player who has had these. It gives none if the name's erasure already applies to every life.
+    pub fn lives_with(&self, avatar: &Name, mut lives: BTreeSet<u32>) -> BTreeSet<u32> {
+        let erasures = self.terms.get(&key_of(avatar));
+        if erasures.is_some_and(|all| all.is_empty() || all.iter().any(|it| it.lives.is_empty())) {
+            return BTreeSet::new();
         }
+        let players = self.players.get(avatar).map_or(&[][..], Vec::as_slice);
+        while let Some(more) = players.iter().find(|it| !it.is_disjoint(&lives) && !it.is_subset(&lives)) {
+            lives.extend(more);
+        }
+        lives
     }
 
     /// The name comes last, so that it never lacks its terms.
@@ -137,6 +148,11 @@ impl Erasures {
         self.take(erasure);
         Ok(())
     }
+}
+
+/// Notes that an avatar has been made again for the same player, so that an erasure of one life applies to both.
+pub fn note_same_player(archive: &Path, avatar: &Name, lives: [u32; 2]) -> Result<()> {
+    Erasures::default().add(archive, Erasure { avatar: avatar.clone(), lives: lives.into(), version: 0 })
 }
 
 fn key_of(avatar: &str) -> (Slot, Name) {
@@ -189,6 +205,8 @@ impl<'a> Blanker<'a> {
                 self.erased.avatars.push(avatar.clone());
                 rest.extend(lines.into_iter().filter_map(blank));
             } else {
+                let is_earlier = erasures.iter().any(|erasure| self.shard.revision < erasure.version);
+                self.erased.namesakes.extend(is_earlier.then(|| avatar.clone()));
                 rest.extend(lines);
             }
         }

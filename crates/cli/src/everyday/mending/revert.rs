@@ -7,7 +7,7 @@ use super::erased;
 use super::live::{Live, Stores, World, entries_to, in_writes, patch_to, persistently};
 use super::saved::Saved;
 use crate::everyday::Common;
-use crate::everyday::archive::{check_operator, moment};
+use crate::everyday::archive::{check_operator, folder::Folder, moment};
 use crate::everyday::backup::{progress, unexpected};
 use crate::everyday::objects::show_items;
 use crate::terminal::{escaped, json, time, warn};
@@ -130,6 +130,8 @@ struct Reverter<'a> {
     listed: erased::Erasures,
     /// Those of the listed players who were erased after the backup.
     erased: Set<Name>,
+    /// The folder, if the backup is from this world's archive.
+    archive: Option<PathBuf>,
 }
 
 pub async fn run(args: Args, common: &Common) -> Result<()> {
@@ -140,9 +142,12 @@ pub async fn run(args: Args, common: &Common) -> Result<()> {
     world.check_guards("revert")?;
     let listed = erased::Erasures::read(&args.from)?;
     let (mut saved, erased) = Saved::open_without(&args.from, args.at, &listed)?;
-    let erased = Set::from_iter(erased);
+    let is_own = |folder: Folder| client.world().is_some_and(|world| folder.check_world(world, "").is_ok());
+    let (erased, archive) =
+        (Set::from_iter(erased), Folder::open(&args.from).is_ok_and(is_own).then(|| args.from.clone()));
     let objects = read(&mut saved, &args)?;
-    let reverter = Reverter { world, applies: args.apply, overwrites_newer: args.overwrite_newer, listed, erased };
+    let reverter =
+        Reverter { world, applies: args.apply, overwrites_newer: args.overwrite_newer, listed, erased, archive };
 
     let (progress, mut counts) = (progress(objects.len() as u64), BTreeMap::<Status, usize>::new());
     let mut reports = stream::iter(&objects).map(|(id, then)| reverter.report_on(id, then)).buffered(OBJECTS_AT_ONCE);
@@ -293,6 +298,12 @@ impl Reverter<'_> {
         let Reply::Version(version) = done.note(self.world.ask(id, create).await)? else { return Err(unexpected()) };
         let (life, began) = (version as u32, Instant::now());
         done.made = Some(life);
+        if let Some((archive, earlier)) =
+            self.archive.as_ref().zip(object.life).filter(|_| lanternfall_model::is_bare(id))
+            && let Err(failure) = erased::note_same_player(archive, id, [earlier as u32, life])
+        {
+            warn(format_args!("warning: an erasure of {id} will not reach the earlier backups: {failure:#}"));
+        }
         while self.world.standing(id).await?.is_some_and(|it| it.life == life && it.is_starting) {
             if began.elapsed().as_millis() > self.world.timeout_ms.into() {
                 self.world.ask(id, Guard { life, state_version: None }.around(Guarded::Delete)).await?;
