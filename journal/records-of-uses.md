@@ -34,6 +34,20 @@ The generated handlers of `reach.rs` found two false misses in the first form of
 
 A new owner does not check the counts of the handlers that it has inherited. Version 0.4.0 took more code for counts, and with no record a false miss would end a paid handler.
 
+## Results and cost
+
+On 0.4.0, 13 of the first 15 batches of lone handlers fail, and all of the first six batches of pairs. With the fixes, 20,000 new lone handlers and all pairs pass.
+
+These are instructions for a request, from `scripts/count` in quick builds of e4d909fe and of the first fixes. The last two ran at 2,000 a second for 160 ms. The later guards for deadlocks, sleepers and deletes were not counted.
+
+| Workload | Before | After |
+|---|---|---|
+| `city` | 163,770 | 164,076 |
+| `circles` | 321,784 | 325,114 |
+| `hot-object`, as a stall | 154,526 | 154,390 |
+
+The shapes of [building reaches](building-reaches.md#one-busy-object) still keep their bounds in the stories named `reaches`, on virtual time. They were not measured again on real nodes.
+
 ## What was left
 
 - **Sharers stay.** Deleting them would remove about 900 lines, at 22 to 27% more instructions for their handlers, and a caller of a leaf that reads or sleeps would hold again.

@@ -12,4 +12,4 @@
 
 **Cost.** That version is not the one that the object gets, which caused [bug 7300](7300-a-spawns-view-fails-a-later-write.md).
 
-**Tests.** The last in `crates/cli/tests/bugs/uses-of-a-fresh-spawn.test.luau`.
+**Tests.** The last three in `crates/cli/tests/bugs/uses-of-a-fresh-spawn.test.luau`. Two are marked, and show what is left.
