@@ -40,7 +40,7 @@ function ways.listens(self, name)
 	end
 end
 
-function ways.replicas(self, name, pictures)
+function ways.replicas(self, _, pictures)
 	self.state.picture = string.rep("x", 60000)
 	for _, id in pictures do
 		world.watch(id, "_nothing")

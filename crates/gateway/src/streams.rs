@@ -25,7 +25,7 @@ const EVENT_BYTES: usize = 4 << 10;
 /// How far a creator may run ahead of that budget.
 const BURST: Duration = Duration::from_millis(20);
 const LARGE_VIEW_BYTES: usize = 512;
-const RENDERED_BYTES: usize = 16 << 20;
+const RENDERED_BYTES: usize = 4 << 20;
 /// Lets both ends notice soon that the other has gone.
 const KEEP_ALIVE: Duration = Duration::from_secs(1);
 /// How often a stream looks for room while its holder has too much unread.

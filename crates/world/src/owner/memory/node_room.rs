@@ -19,7 +19,7 @@ const FIXED_HEAP_BYTES: usize = 16 << 20;
 const SLACK_PERCENT: u64 = 20;
 /// An excess counts once it has lasted for one or two of these, so that a snapshot or a burst refuses no data.
 const OVERRUN_WINDOW: Micros = 2 * SECOND;
-/// Buffers shrink to keep the heap within the second, and at the third even work that is under way gets no more.
+/// Buffers shrink and creators' data stops to keep the heap within the second, and at the third even work that is under way gets no more.
 const HEAP_FOR_BUFFERS_PERCENT: u64 = 75;
 const HEAP_PERCENT: u64 = 90;
 /// Past this part, the node leaves ownerless shards to their other members for a while.
@@ -38,6 +38,7 @@ const HEAVY_PARTS: usize = 64;
 const WEIGHING_INTERVAL: Micros = 5 * SECOND;
 /// A shard's buffer may always have this part of its usual bound.
 const LEAST_BUFFER_PARTS: usize = 16;
+const LEAST_CACHE_SIXTEENTHS: usize = 4;
 
 /// What some shards hold.
 #[derive(Clone, Copy, Default)]
@@ -137,6 +138,7 @@ pub struct NodeBounds {
     /// The least of that in the last window and in this one, which ends then.
     least_overruns: [usize; 2],
     window_end: Micros,
+    cache_sixteenths: usize,
     creators: Rc<Map<Name, usize>>,
 }
 
@@ -202,6 +204,11 @@ impl NodeBounds {
         self.creators = sums.into();
     }
 
+    /// What a cache of the whole node may hold, of its `usual` bound. Those shrink with the room for buffers.
+    pub fn cache_bytes(&self, usual: usize) -> usize {
+        usual / 16 * self.cache_sixteenths
+    }
+
     fn follow_overrun(&mut self, bytes: usize, now: Micros) {
         let [last, this] = self.least_overruns;
         self.least_overruns = if now < self.window_end { [last, this.min(bytes)] } else { [this, bytes] };
@@ -224,16 +231,20 @@ impl NodeBounds {
             (heap_bytes.saturating_sub(FIXED_HEAP_BYTES), |it| resources.percent_of_memory(it) as usize);
         self.follow_overrun(heap_bytes.saturating_sub(whole.all + part(SLACK_PERCENT)), now);
         let heap = part(HEAP_PERCENT).saturating_sub(heap_bytes);
-        let beside_buffers = heap_bytes.saturating_sub(buffers.iter().sum());
+        // Buffers must have shrunk before a takeover, which is over sooner than they can.
+        let bequest = (own.all / 3).saturating_sub(whole.all - own.all);
+        let beside_buffers = (heap_bytes + bequest).saturating_sub(buffers.iter().sum());
         let for_buffers =
             part(HEAP_FOR_BUFFERS_PERCENT).saturating_sub(beside_buffers).min(resources.buffers_bytes() as usize);
+        self.cache_sixteenths =
+            (16 * for_buffers / resources.buffers_bytes().max(1) as usize).max(LEAST_CACHE_SIXTEENTHS);
 
         let whole_bound = self.whole.follow(whole, inherited);
         let all = (whole_bound + reserve).saturating_sub(whole.all).min(heap);
         let whole_data = inherited.saturating_sub(whole.lasting + self.overrun);
         let largest_share = data / (TIMES_FREE + 1) * TIMES_FREE;
         let of_inherited = NodeRoom {
-            data: whole_data,
+            data: whole_data.min(part(HEAP_FOR_BUFFERS_PERCENT).saturating_sub(heap_bytes)),
             operators_data: whole_data,
             under_way: (whole_bound + reserve / 2).saturating_sub(whole.lasting),
             keys: all.saturating_sub(reserve / 4),
@@ -253,7 +264,7 @@ impl NodeBounds {
         let all = all.min((self.own.follow(own, with_avatars) + reserve).saturating_sub(own.all));
         let of_own = NodeRoom {
             // What one creator has in the reserve takes no room from other creators, nor from the avatars.
-            data: whole_data.min((data + overdrawn).saturating_sub(own.lasting + self.overrun)),
+            data: of_inherited.data.min((data + overdrawn).saturating_sub(own.lasting + self.overrun)),
             operators_data: whole_data
                 .min(with_avatars.saturating_sub(own.operators + data.min(creators + self.overrun))),
             under_way: under_way.min(of_inherited.under_way),
@@ -317,8 +328,15 @@ mod tests {
         let bounds = &mut NodeBounds::default();
         let rooms = [(300, 0), (700, 1), (700, 2), (700, 4), (400, 5), (900, 5)]
             .map(|(heap, at)| room(bounds, heap, Vec::new(), at));
-        assert_eq!(rooms.each_ref().map(|room| room.data / MIB), [250, 250, 250, 0, 150, 150]);
+        assert_eq!(rooms.each_ref().map(|room| room.data / MIB), [250, 50, 50, 0, 150, 0]);
         assert_eq!((rooms[3].operators_data / MIB, rooms[5].all), (70, 0));
+    }
+
+    #[test]
+    fn caches_shrink_while_the_heap_would_have_no_room_for_a_takeover() {
+        let bounds = &mut NodeBounds::default();
+        let caches = [600, 666, 740].map(|heap| (room(bounds, heap, Vec::new(), 0), bounds.cache_bytes(16)).1);
+        assert_eq!(caches, [16, 8, 4]);
     }
 
     #[test]
