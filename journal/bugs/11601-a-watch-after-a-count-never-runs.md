@@ -6,4 +6,4 @@
 
 **Fix.** A first view that leaves the replica partial is asked for again. An answer by steps no longer moves a partial replica that is pinned or subscribed, so the second view cannot be passed too.
 
-**Test.** `a_first_view_that_a_partial_replica_has_passed_is_asked_for_again` in `replica/tests.rs`.
+**Test.** `a_first_view_that_a_partial_replica_has_passed_is_asked_for_again` in `replica/tests.rs`. The simulator now requires after each step that every pin waits its turn, has a question out, or has a whole replica and a stream.

@@ -8,4 +8,4 @@
 
 **Cost.** `status` takes a second longer during a failover.
 
-**Tests.** `status_says_that_shards_wait_while_two_of_four_disks_take_no_writes` and `a_node_that_joins_while_no_shard_can_move_to_it_counts_as_up`, in `crates/cli/tests/membership.rs`.
+**Tests.** `status_says_that_shards_wait_while_two_of_four_disks_take_no_writes` in `crates/cli/tests/membership.rs`, and `a_question_to_a_node_that_the_map_lacks_asks_for_the_map_and_is_then_repeated` in the client's tests. After each fault, the harness now requires `status` to agree with the nodes' readiness.

@@ -507,7 +507,7 @@ Up to 94 they are the bugs of 62b93f0, ranked within their kinds. Those from 100
 | [4000](4000-a-deposed-owner-ends-a-lapse.md) | An owner that was deposed unawares ended a lapse, and writes were lost | Fixed |
 | [4001](4001-a-doubted-map-stops-a-child.md) | A pause or cut during a split left the child with no owner | Fixed |
 | [4002](4002-a-pause-beside-a-rebuild.md) | Among five, an owner's pause beside a rebuild stopped its shard | Fixed |
-| [4003](4003-a-woken-process-denies-a-deploy.md) | A process that woke after its twin vouched for old scripts | Partly fixed |
+| [4003](4003-a-woken-process-denies-a-deploy.md) | A process that woke after its twin vouched for old scripts | Fixed |
 | [4004](4004-late-word-of-a-twin.md) | A process heard of its twin long after it had caught up, and a shard waited | Fixed |
 | [4005](4005-a-missed-split-is-no-proof.md) | Members that had missed a split had no proof in the child | Partly fixed |
 | [5000](5000-a-voter-lapses-with-no-gap.md) | A new owner missed its voter's lapse, and writes were lost | Fixed |
@@ -731,6 +731,7 @@ Up to 94 they are the bugs of 62b93f0, ranked within their kinds. Those from 100
 | [11609](11609-a-start-keeps-out-the-write-that-it-waits-for.md) | A start kept out the write that it was waiting for | Fixed |
 | [11610](11610-a-renewal-drops-names-or-nodes.md) | A renewal ignored new names, and its advice put back drained founders | Fixed |
 | [11611](11611-old-founders-take-a-revoked-token.md) | All four drained founders, started on old images, take a revoked token | No cure is known inside the nodes |
+| [11612](11612-short-losses-of-time-add-up.md) | Each change of owner makes timers a little later, for good | Open |
 | [11009](11009-a-count-times-out-beside-own-sales.md) | A count timed out beside its own object's sales | Fixed |
 | [11700](11700-a-packing-ends-a-start-half-way.md) | A packing saved half of an `_init` | Fixed |
 | [11701](11701-a-packing-skips-an-upgrade.md) | Packing and placing skipped an `_upgrade` | Fixed |

@@ -186,23 +186,6 @@ fn two_lost_members_of_the_directory_are_replaced_by_one_command() {
 }
 
 #[test]
-fn a_node_that_joins_while_no_shard_can_move_to_it_counts_as_up() {
-    let mut cluster = filled(&["--nodes", "5", "--shards-per-node", "1"]);
-    let map = ShardMap::founding(cluster.ids().into_iter().map(node_info).collect(), 1);
-    let keepers = &map.shard_of(MAP_OBJECT).members;
-    let (outsider, asked) = ((1..=5).find(|node| !keepers.contains(node)).unwrap(), 1);
-    let dead = [outsider, *keepers.iter().find(|node| **node != asked).unwrap()];
-    assert!(!dead.contains(&asked), "a joiner's seed is node 1");
-    cluster.ok(asked, "GET", "/v1/cluster", "");
-    dead.into_iter().for_each(|node| cluster.kill(node));
-    wait_for("the advice", || status(&cluster).contains("--lost").then_some(()));
-    cluster.join();
-    let is_up = |node: &serde_json::Value| node["id"] == 6 && node["up"] == true;
-    let sees_it = || cluster.ok(asked, "GET", "/v1/cluster", "")["nodes"].as_array().unwrap().iter().any(is_up);
-    wait_for("the joiner to count", || sees_it().then_some(()));
-}
-
-#[test]
 fn a_new_world_in_three_zones_serves_without_one_and_balancers_keep_the_rest() {
     let mut cluster = filled(&["--nodes", "6", "--zones", "3", "--shards-per-node", "2"]);
     assert_eq!(cluster.ok(1, "GET", "/v1/cluster", "")["vital_zones"], json!({}));

@@ -94,6 +94,16 @@ impl Http {
         self.query(node, "/readyz").await.is_ok()
     }
 
+    /// Whether `status` at this node calls all these nodes up, and has no shard wait.
+    pub async fn calls_all_well(&self, node: NodeId) -> bool {
+        let Ok(answer) = self.query(node, "/v1/cluster").await else { return false };
+        let Ok(status) = answer.json::<Json>().await else { return false };
+        let is_up = |id: &NodeId| {
+            status["nodes"].as_array().into_iter().flatten().any(|it| it["id"] == *id && it["up"] == true)
+        };
+        self.nodes().iter().all(is_up) && status["waiting"] == json!([])
+    }
+
     /// Gives the new creator's token.
     pub async fn make_creator(&self, name: &str) -> Result<String> {
         let request =

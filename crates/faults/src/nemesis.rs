@@ -148,6 +148,9 @@ impl Nemesis<'_> {
             failure = self.cluster.await_ready().await;
             fault.repaired = driver.record.now();
             driver.record.push(Entry::Fault(fault));
+            if failure.is_none() {
+                failure = self.cluster.await_agreeing_status().await;
+            }
         }
         if is_whole(&self.lane, failure) {
             return Ok(true);

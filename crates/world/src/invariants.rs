@@ -4,6 +4,7 @@
 //! which derives those anew and compares. So a mistake is found in the step that makes it, before any client could notice.
 
 use crate::owner::Owner;
+use crate::replica::Replicas;
 use lanternfall_model::{Reign, ShardId, ShardMap};
 use std::{fmt, sync::Arc};
 
@@ -94,12 +95,16 @@ impl Inspector {
         findings.breaches
     }
 
-    pub(crate) fn inspect(&mut self, owners: &[Owner]) -> Vec<Breach> {
+    pub(crate) fn inspect(&mut self, owners: &[Owner], replicas: &Replicas) -> Vec<Breach> {
         self.memory_debt = self.memory_debt.saturating_sub(ROWS_PER_STEP);
         self.ledger_debt = self.ledger_debt.saturating_sub(ROWS_PER_STEP);
         let (checks_memory, checks_ledgers) = (self.memory_debt == 0, self.ledger_debt == 0);
         let stamp = |owner: &Owner| (owner.books.shard, owner.books.reign, owner.books.revision);
-        let mut breaches = Vec::new();
+        let mut of_node = Findings::default();
+        if checks_memory {
+            self.memory_debt += replicas.check_pins(&mut of_node);
+        }
+        let mut breaches = of_node.breaches;
         for owner in owners {
             let mut findings = Findings { shard: owner.books.shard, breaches };
             if checks_memory {

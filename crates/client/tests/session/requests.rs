@@ -226,3 +226,18 @@ fn requests_that_the_owner_has_long_had_are_no_backlog() {
     stage.run(MS);
     assert!(unheard.iter().any(|tag| stage.outcomes.contains_key(tag) && stage.code(*tag) == Some(Code::Overloaded)));
 }
+
+#[test]
+fn a_question_to_a_node_that_the_map_lacks_asks_for_the_map_and_is_then_repeated() {
+    let mut stage = warm();
+    stage.paused.extend(1..=6);
+    stage.session.set_machines(stage.now, [lanternfall_grid::machine_id(""); 2]);
+    stage.session.inquire(1, 6, "well?".into());
+    stage.run(MS);
+    assert!(stage.sent.iter().any(|(_, sent)| matches!(sent, ToNode::WantMap { .. })));
+    stage.sent.clear();
+    let mut map = ShardMap { version: 2, ..(*stage.map).clone() };
+    map.nodes.push(NodeInfo { id: 6, ..map.nodes[0].clone() });
+    stage.tell(1, ToClient::Map(directory::MapNews::Whole(map.into())));
+    assert!(matches!(stage.sent[..], [(6, ToNode::Inquire { .. })]));
+}

@@ -258,6 +258,13 @@ impl Local {
         self.await_each(Http::says_ready, 3 * PATIENCE).await
     }
 
+    /// For a cluster whose nodes are all ready. The first node's `status` must come to agree.
+    pub async fn await_agreeing_status(&mut self) -> Option<(NodeId, String)> {
+        let agrees = async |http: &Http, node| node != http.nodes()[0] || http.calls_all_well(node).await;
+        let (node, why) = self.await_each(agrees, PATIENCE).await?;
+        Some((node, format!("{why}, by its status")))
+    }
+
     async fn await_each(
         &mut self,
         is_ready: impl AsyncFn(&Http, NodeId) -> bool,

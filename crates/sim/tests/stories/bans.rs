@@ -218,16 +218,16 @@ fn an_owner_that_wakes_after_a_ban_was_answered_runs_no_timer_of_that_creator() 
         cluster.run_for(SECOND);
         let before = state(&mut cluster, &shop)["ticks"].clone();
         far[..2].iter().for_each(|node| cluster.pause(*node, 8 * SECOND));
-        set_ban(&mut cluster, true);
-        // The news is slower than the log.
-        cluster.intercept(|packet| match packet.peer_message() {
-            Some(PeerMessage::Bulletin(_) | PeerMessage::Revoked { .. }) => Fate::Hold,
+        // The news is slower than the log, also the copy that has waited through the pause.
+        let woken = [far[0].into(), far[1].into()];
+        cluster.intercept(move |packet| match packet.peer_message() {
+            Some(PeerMessage::Bulletin(_) | PeerMessage::Revoked { .. }) if woken.contains(&packet.to) => Fate::Drop,
             _ => Fate::Pass,
         });
+        set_ban(&mut cluster, true);
         far[..2].iter().for_each(|node| cluster.resume(*node));
-        cluster.run_for(100 * MS);
+        cluster.run_for(6 * SECOND);
         cluster.stop_intercepting();
-        cluster.release_held();
         cluster.run_for(2 * SECOND);
         assert_eq!(state(&mut cluster, &shop)["ticks"], before, "seed {seed}");
     }

@@ -444,3 +444,41 @@ fn a_crowd_of_missed_sleeps_delays_no_sleep_that_is_due_seconds_later() {
     stop_for(&mut cluster, HOUR, |_| {});
     assert_end_at(&mut cluster, &id, &["woke"], due);
 }
+
+#[test]
+fn a_timer_makes_up_many_short_losses() {
+    let (mut cluster, id) = with_clock(world());
+    cluster.run_for(3 * SECOND);
+    let due = set(&mut cluster, &id, &["after"], 150 * SECOND);
+    for _ in 0..20 {
+        cluster.crash(1, Crash::Kill);
+        cluster.run_for(SECOND);
+        cluster.start(1);
+        cluster.run_for(5 * SECOND);
+    }
+    cluster.run_to(due + 20 * SECOND);
+    let [rang] = times(&mut cluster, &id, "rang")[..] else { panic!("it rings once") };
+    assert!(rang >= due - MS);
+    known_bug(11612, "it is late", || assert!(rang < due + 600 * MS, "it is late by {} ms", (rang - due) / MS));
+}
+
+#[test]
+fn one_wrong_clock_shifts_a_schedule_by_under_a_second_through_many_failovers() {
+    let (mut cluster, id) = with_clock(world());
+    let heir = cluster.map().shard_of(&id).members[1];
+    let machine = cluster.host(heir).machine;
+    cluster.machine_mut(machine).clock.set_wall_skew_ms(900);
+    cluster.run_for(3 * SECOND);
+    let due = set(&mut cluster, &id, &["every"], 200 * SECOND);
+    for _ in 0..30 {
+        cluster.crash(1, Crash::Kill);
+        cluster.run_for(SECOND);
+        cluster.start(1);
+        cluster.run_for(5 * SECOND);
+    }
+    cluster.run_to(due + 20 * SECOND);
+    let [ticked] = times(&mut cluster, &id, "ticked")[..] else { panic!("it ticks once") };
+    known_bug(11612, "it is off", || {
+        assert!(ticked.abs_diff(due) < SECOND, "it is off by {} ms", ticked.abs_diff(due) / MS)
+    });
+}

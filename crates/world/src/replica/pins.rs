@@ -7,9 +7,10 @@
 //! A pin that has had its first view costs nothing until its shard's cover ends.
 
 use super::{Replica, Replicas};
-use crate::Pace;
 use crate::context::Link;
+use crate::invariants::{Findings, invariant};
 use crate::resends::Sent;
+use crate::{Pace, Parts};
 use indexmap::{IndexMap, IndexSet};
 use lanternfall_model::{Micros, Name, SECOND, Seeded, ShardId};
 use std::collections::{BTreeMap, BTreeSet};
@@ -111,6 +112,22 @@ impl Pins {
 }
 
 impl Replicas {
+    /// No pin may wait with nothing to end its wait. Returns how many it has looked at.
+    pub fn check_pins(&self, findings: &mut Findings) -> usize {
+        let mut count = 0;
+        for (shard, ShardPins { waiting, asked, covered, .. }) in &self.pins.by_shard {
+            let is_tended = (waiting.is_empty() && asked.is_empty()) || self.pins.busy.contains(shard);
+            invariant!(findings, "a pin that waits is asked for", is_tended, "shard {shard}");
+            for id in covered {
+                let is_fed = self.table.get(id).is_some_and(|it| it.source.is_some() && it.parts == Parts::Both);
+                invariant!(findings, "a pin that asks no more has a whole replica and a stream", is_fed, "{id}");
+            }
+            count += waiting.len() + asked.len() + covered.len();
+        }
+        invariant!(findings, "each pin waits, asks or is covered", count == self.pins.count, "{count} pins");
+        count
+    }
+
     /// Keeps the object subscribed, and reports its changes, until `unpin`.
     pub fn pin(&mut self, id: &Name, pace: Pace, link: &Link) {
         let replica = self.table.get_or_insert_with(id, || Replica::new(link.now));
