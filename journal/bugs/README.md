@@ -727,7 +727,7 @@ Up to 94 they are the bugs of 62b93f0, ranked within their kinds. Those from 100
 | [11605](11605-a-move-or-a-twin-hides-a-revocation.md) | A revocation was answered while a shard served beyond a cut, during a move or beside a twin | Fixed |
 | [11606](11606-a-node-runs-under-anothers-id.md) | A node ran under another's id | Fixed |
 | [11607](11607-status-calls-a-stopped-world-healthy.md) | `status` called a stopped world healthy, and a live node down | Fixed |
-| [11608](11608-two-twins-run-old-code.md) | A first use ran old code after an acknowledged deploy, beside two twins | Fixed |
+| [11608](11608-two-twins-run-old-code.md) | A first use ran old code after an acknowledged deploy, beside two twins | Fixed for first uses |
 | [11609](11609-a-start-keeps-out-the-write-that-it-waits-for.md) | A start kept out the write that it was waiting for | Fixed |
 | [11610](11610-a-renewal-drops-names-or-nodes.md) | A renewal ignored new names, and its advice put back drained founders | Fixed |
 | [11611](11611-old-founders-take-a-revoked-token.md) | All four drained founders, started on old images, take a revoked token | No cure is known inside the nodes |

@@ -315,7 +315,7 @@ fn a_renewal_takes_names_at_a_repeated_first_step_and_refuses_them_later() {
 }
 
 #[test]
-fn a_cluster_file_that_is_written_again_keeps_its_joiners() {
+fn a_cluster_file_keeps_its_joiners_only_through_a_renewal() {
     let dir = tempfile::tempdir().unwrap();
     let run = |words: &str| assert!(in_dir(dir.path(), words).output().unwrap().status.success(), "{words}");
     fs::write(dir.path().join("hosts"), String::from_iter((1..=4).map(|host| format!("127.0.0.{host}\n")))).unwrap();
@@ -329,6 +329,8 @@ fn a_cluster_file_that_is_written_again_keeps_its_joiners() {
     let renewed = ClusterFile::read(&path).unwrap();
     assert_eq!(Vec::from_iter(renewed.nodes.iter().map(|node| node.id)), [1, 2, 3, 4, 5]);
     assert_ne!(renewed.ca, file.ca);
+    run(write);
+    assert_eq!(ClusterFile::read(&path).unwrap().nodes.len(), 4, "a new world's file has an old world's joiner");
 }
 
 #[test]

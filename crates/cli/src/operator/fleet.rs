@@ -146,7 +146,7 @@ pub fn run_cluster_file(args: ClusterFileArgs) -> Result<()> {
     if let Ok(earlier) = ClusterFile::read(path)
         && tokens.check(&earlier.token).is_ok()
     {
-        keep_nodes(&mut cluster, earlier.nodes);
+        keep_nodes(&mut cluster, earlier, path)?;
     }
     if let Ok(earlier) = ClusterFile::read(path)
         && earlier.token != cluster.token
@@ -161,15 +161,28 @@ pub fn run_cluster_file(args: ClusterFileArgs) -> Result<()> {
     write_private(path, &(serde_json::to_string_pretty(&cluster)? + "\n"))
 }
 
-/// The hosts file lists only the founders, and `drain` has kept the earlier file up to date. A founder that this lacks is left out
-/// only while the others answer, since the credentials may now be for a new world.
-fn keep_nodes(cluster: &mut ClusterFile, earlier: Vec<ClusterNode>) {
-    let has = |nodes: &[ClusterNode], node: &ClusterNode| nodes.iter().any(|other| other.id == node.id);
-    let joiners = Vec::from_iter(earlier.iter().filter(|node| !has(&cluster.nodes, node)).cloned());
-    cluster.nodes.extend(joiners);
-    let mut kept = cluster.clone();
-    kept.nodes.retain(|node| has(&earlier, node));
-    if kept.nodes.len() < cluster.nodes.len() && is_live(kept.clone(), ANSWER_TIMEOUT) == Some(true) {
-        *cluster = kept;
+/// The hosts file lists only the founders, and `drain` has kept the earlier file up to date. But the same credentials may be for a
+/// new world, whose file must list no node of the old one. So the earlier nodes stay only through a renewal.
+fn keep_nodes(cluster: &mut ClusterFile, earlier: ClusterFile, path: &Path) -> Result<()> {
+    let founder = |node: &ClusterNode| cluster.nodes.iter().find(|founder| founder.id == node.id);
+    let is_in_place =
+        |node: &ClusterNode| founder(node).is_none_or(|it| (&it.address, &it.http) == (&node.address, &node.http));
+    let joiners = Vec::from_iter(earlier.nodes.iter().filter(|node| founder(node).is_none()).map(|node| node.id));
+    let path = path.display();
+    if joiners.is_empty() {
+        return Ok(());
     }
+    if earlier.ca != cluster.ca && earlier.nodes.iter().all(is_in_place) {
+        warn(format_args!(
+            "{path} keeps its nodes, of which {joiners:?} have joined. For a new world, remove it first"
+        ));
+        cluster.nodes = earlier.nodes;
+        return Ok(());
+    }
+    ensure!(
+        joiners.len() < earlier.nodes.len(),
+        "{path} lists only nodes that have joined: name another file, or remove it first"
+    );
+    warn(format_args!("{path} now lists only the founders, and no longer nodes {joiners:?}"));
+    Ok(())
 }

@@ -315,7 +315,7 @@ fn a_change_of_script_keeps_the_timers_of_a_deploy_whose_news_is_late() {
 }
 
 #[test]
-fn a_shard_runs_a_script_that_it_has_used_while_its_home_has_lost_its_quorum() {
+fn a_shard_runs_and_makes_objects_of_a_script_that_it_has_used_while_its_home_has_lost_its_quorum() {
     let mut cluster = world_of(Setup::new(9, 1));
     let name = kept_on(&cluster, 3, OPERATOR, 1).remove(0);
     cluster.deploy(&name, &edition(1)).unwrap();
@@ -327,4 +327,7 @@ fn a_shard_runs_a_script_that_it_has_used_while_its_home_has_lost_its_quorum() {
     members[..2].iter().for_each(|node| cluster.pause(*node, 20 * SECOND));
     cluster.run_for(15 * SECOND);
     assert_eq!(cluster.event(&old, "which", json!(null)), Ok(json!(1)));
+    let new = cluster.id_in(shard, "new");
+    cluster.create(&new, Some(&name), json!({}), &[]).unwrap();
+    assert_eq!(cluster.event(&new, "which", json!(null)), Ok(json!(1)));
 }
