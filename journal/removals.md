@@ -32,15 +32,18 @@ Staying behind the client's earlier requests at the back was not enough either, 
 
 | Option | Verdict |
 |---|---|
-| A lower limit on gifts to things | It saves the tip jar, but each packing still hands a stranger's goods to the owner. |
+| **A lower limit on gifts to things** | It saves the tip jar, but each packing still hands a stranger's goods to the owner. |
 | Fail a packing that breaks the limits on gifts | The maker could then keep a player from taking a thing off. |
 | Burn what breaks either limit | A player with 100 of one maker's items is common, and would lose the hats in her wardrobe. |
 | Leave the rest in a crate, or record who put each item in | Either would lose nothing, but is a new kind of object or a new stored table. |
-| **Refuse strangers' gifts, and burn only what breaks both limits** | Purchases keep their room, and a packing always succeeds. The thing's script could have given those goods away at any time. |
+| Refuse strangers' gifts, and burn only what breaks both limits | Built, and taken out. A stranger could make a packing burn a player's goods (11750), and a shop could not deliver to a pet (11753). |
+| Burn only the goods of the thing's maker | She may have sold those too, and a stranger can still fill the inventory. |
 
-The receiver knows a packing by the coordinator's own item among what it gets, and names the creator in its vote. So no message has changed.
+The first option stands: strangers' gifts stop at half of a thing's kinds, and a packing hands over everything or fails. No rule that burns was found safe, so bug 11755 is open.
 
 ## Versions
 
 `_upgrade` runs before `_init`, since the new `_init` may read `saved`. Both run from the timer of `_init`, so the debt is in the log with no new record.
+A thing's `_upgrade` keeps the `saved` it began with in its logged arguments, so a packing that ends it loses no earlier change.
+An `_upgrade` that fails at once on a placed item is skipped. Having scripts opt in would have left every existing script with bug 11701.
 Counting an item without a version as version 1 would have upgraded twice what 0.4.0 packed at a later version.

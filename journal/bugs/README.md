@@ -736,11 +736,20 @@ Up to 94 they are the bugs of 62b93f0, ranked within their kinds. Those from 100
 | [11700](11700-a-packing-ends-a-start-half-way.md) | A packing saved half of an `_init` | Fixed |
 | [11701](11701-a-packing-skips-an-upgrade.md) | Packing and placing skipped an `_upgrade` | Fixed |
 | [11702](11702-a-shop-refuses-a-withdrawal.md) | A shop had a withdrawal refused, and took the offer | Fixed |
-| [11703](11703-a-thing-turns-gifts-into-wanted-items.md) | Any creator could fill a thing, and through it its owner | Fixed |
+| [11703](11703-a-thing-turns-gifts-into-wanted-items.md) | Any creator could fill a thing, and through it its owner | Fixed for the thing |
 | [11704](11704-a-busy-maker-keeps-a-packing-out.md) | A busy maker kept a player from taking a thing off | Fixed |
 | [11705](11705-retried-sends-keep-a-removal-out.md) | Sends that were being tried kept a packing or a delete spinning | Fixed |
 | [11706](11706-a-packing-applies-after-its-deadline.md) | A packing applied after its deadline | Fixed |
 | [11707](11707-a-failed-packing-ends-a-paid-handler.md) | A packing that failed had ended a paid handler | Fixed |
+| [11750](11750-a-packing-burned-a-players-goods.md) | A stranger could make a packing burn a player's goods | Fixed |
+| [11751](11751-a-packing-kept-a-reverts-mark.md) | A packing during a revert ruined its item | Fixed |
+| [11752](11752-a-forced-packing-upgraded-twice.md) | A packing that ended an `_upgrade` made it run twice | Fixed |
+| [11753](11753-a-thing-paid-and-could-not-take-delivery.md) | A thing paid, and could not take delivery | Fixed |
+| [11754](11754-an-old-upgrade-closed-placed-things.md) | An `_upgrade` in the manual's style closed placed things | Fixed |
+| [11755](11755-a-things-goods-fill-its-owner.md) | A creator can fill a player's inventory through a thing | Open |
+| [11756](11756-a-failed-upgrade-of-a-placed-item-is-skipped.md) | A placed item's `_upgrade` is skipped if it fails at once | Open |
+| [11757](11757-a-failover-restarts-a-packings-minute.md) | A failover restarts the minute after which a packing ends handlers | Open |
+| [11758](11758-a-half-upgraded-thing-could-not-be-reverted.md) | A half-upgraded thing could not be reverted | Fixed |
 | [10800](10800-a-final-timeout-is-resent-for-ever.md) | The advice for a timeout that its key keeps was to resend it, which looped for ever | Fixed |
 | [10200](10200-a-shift-by-two-to-the-31.md) | A shift by 2^31 bits left its value as it was | Fixed |
 | [11300](11300-a-shared-limit-of-the-engine-ended-paid-handlers.md) | A limit that handlers share in the engine ended paid ones | Fixed |

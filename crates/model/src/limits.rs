@@ -27,6 +27,8 @@ pub const PROPERTIES_BYTES: usize = 1 << 10;
 /// Of a thing's `saved`, beside its item's other properties.
 pub const SAVED_BYTES: usize = 1 << 10;
 pub const ITEM_KINDS_PER_THING: usize = 100;
+/// A thing takes no new kind of a stranger's goods as a gift once it holds this many kinds.
+pub const ITEM_KINDS_PER_THING_BY_GIFT: usize = 50;
 pub const WORN_THINGS: u32 = 32;
 /// On one side of an offer, or of a script's trade.
 pub const ITEM_KINDS_PER_TRADE: usize = 512;

@@ -3,8 +3,8 @@
 //! Its id is `REGION:SERIAL~AVATAR`, or `AVATAR:worn.SERIAL~AVATAR` if it is worn. No other id has a `~`, so the id alone says
 //! that an object is a thing, whose it is, and which of its items is its own.
 
-use crate::items::{check_item, creator_of, is_goods, is_unique};
-use crate::limits::{ITEM_KINDS_PER_THING, SAVED_BYTES};
+use crate::items::{check_item, is_unique};
+use crate::limits::{ITEM_KINDS_PER_THING, ITEM_KINDS_PER_THING_BY_GIFT, SAVED_BYTES};
 use crate::presence::check_bare;
 use crate::protocol::Op;
 use crate::{ATTACHMENT_MARK, Code, Error, Items, Name, Packed, Value, check_id, check_name, format_name, region_of};
@@ -36,9 +36,6 @@ pub struct Packing {
     /// The thing's handlers have kept packings out for too long, so this one does not wait for them.
     #[serde(skip)]
     pub ends_handlers: bool,
-    /// The receiver has no room for these creators' goods, so those are burned.
-    #[serde(skip)]
-    pub unwanted_creators: Vec<Name>,
 }
 
 /// Every view and every change of state asks, so it compares eight bytes at a time.
@@ -82,23 +79,16 @@ pub fn own_item<'a>(id: &str, items: &'a Items) -> Option<&'a str> {
     uniques.into_iter().find(|item| first_serial(item) == serial)
 }
 
-/// The goods among a thing's items, without its own item.
-pub fn other_goods(id: &str, items: &Items) -> Items {
-    let own = own_item(id, items).map(str::as_bytes);
-    items.keeping(|item, _| is_goods(item) && Some(item) != own)
-}
-
-/// Checks what a thing would hold with new kinds of item. Its owner gets all of that, so a `gift` may bring only its maker's goods.
-pub fn check_contents((id, maker): (&str, &str), next: &Items, gift: Option<&Items>) -> Result<(), Error> {
-    if next.iter().count() > ITEM_KINDS_PER_THING {
-        return Err(Code::Limit.because(format!("a thing may hold {ITEM_KINDS_PER_THING} kinds of item")));
+/// Checks what a thing would hold with new kinds of item. Strangers' gifts stop early, so that they leave room for its own trades.
+pub fn check_contents(id: &str, next: &Items, is_strangers_gift: bool) -> Result<(), Error> {
+    let (most, how) = match is_strangers_gift {
+        true => (ITEM_KINDS_PER_THING_BY_GIFT, " and still take gifts of other creators' goods"),
+        false => (ITEM_KINDS_PER_THING, ""),
+    };
+    if next.iter().count() > most {
+        return Err(Code::Limit.because(format!("{id} is a thing, and may hold {most} kinds of item{how}")));
     }
-    match gift.and_then(|gift| gift.makers().into_iter().find(|creator| *creator != maker)) {
-        Some(other) => {
-            Err(Code::Limit.because(format!("{id} is a thing, and takes {other}'s goods only under an offer")))
-        }
-        None => Ok(()),
-    }
+    Ok(())
 }
 
 /// The `state_version` of the `saved` in these properties, if they say.
@@ -183,16 +173,6 @@ impl Packing {
     /// Whether its thing must keep still for it. A first try needs no seal, since most things lie idle.
     pub fn needs_seal(&self) -> bool {
         self.lost_races > 0 || self.ends_handlers
-    }
-
-    /// Which of the thing's items the receiver gets beside its own item.
-    pub fn contents(&self, id: &str, items: &Items) -> Items {
-        let own = own_item(id, items).map(str::as_bytes);
-        let is_unwanted = |item: &[u8]| {
-            is_goods(item)
-                && self.unwanted_creators.iter().any(|it| **it == *creator_of(&String::from_utf8_lossy(item)))
-        };
-        items.keeping(|item, _| Some(item) != own && !is_unwanted(item))
     }
 
     /// Who gets the thing's items.

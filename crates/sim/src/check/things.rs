@@ -1,7 +1,7 @@
 //! "Exactly one of the item and the thing exists, whatever fails."
 //!
 //! At the end, in each backup and after a restore, each chair has one holder. That is a player or the one thing that has the
-//! chair's serial. No tip that a thing has held is lost, and no stranger's gift has come through one.
+//! chair's serial. No tip or stranger's gift that a thing has held is lost.
 //!
 //! A packed chair has no half of a start in its `saved`, and has been upgraded as often as its version says.
 
@@ -14,7 +14,6 @@ use lanternfall_model::{Code, Items, Name, Packed};
 use serde_json::json;
 
 fn check_contents(id: &Name, items: &Items) -> Verdict {
-    require!(items.kinds_by(STRANGER) == 0, "{id} has a stranger's goods");
     for (item, _) in items.iter() {
         let Some(properties) = items.properties_of(item).map(|it| Packed::from_bytes(it).to_json()) else { continue };
         let (saved, size) = (&properties["saved"], if properties["saved_version"] == json!(1) { 1_000 } else { 1 });
@@ -37,7 +36,10 @@ fn check_census(attic: &Attic, objects: &[(Name, Items)]) -> Verdict {
         require!(is_an_item || is_a_thing, "{chair} is held by {holders:?}, and placed as {things:?}");
     }
     objects.iter().try_for_each(|(id, items)| check_contents(id, items))?;
-    let tips: u64 = objects.iter().map(|(_, items)| items.count(b"tips")).sum();
+    let total = |item: &str| objects.iter().map(|(_, items)| items.count(item.as_bytes())).sum::<u64>();
+    let [litter, stubs] = ["litter", "stub"].map(|name| total(&format!("{STRANGER}/{name}")));
+    require!(litter == stubs, "{stubs} of a stranger's goods were made, and there are {litter}");
+    let tips = total("tips");
     require!(attic.ids.is_empty() || tips == TIPS, "there are {tips} tips");
     Ok(())
 }

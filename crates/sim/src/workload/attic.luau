@@ -43,7 +43,9 @@ function chair.fidget(self: Self, event: Event)
     end
 end
 
+-- The stranger keeps a stub for each piece.
 function chair.litter(_self: Self, event: Event)
+    world.mint("stub", { count = 1 })
     world.trade({ with = event.args, give = { [world.mint("litter", { count = 1 })] = 1 } })
 end
 

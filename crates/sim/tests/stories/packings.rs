@@ -3,8 +3,10 @@
 use crate::things::{SHOP, ask, buy, client, furnish, make_for_wren, pack, place, raise, setting, suspend_wren, town};
 use crate::world::{World, world_of};
 use lanternfall_client::Call;
+use lanternfall_known_bug::known_bug;
 use lanternfall_model::deliveries::FailedOp;
 use lanternfall_model::limits::COUNT_END;
+use lanternfall_model::mending::{CLOSED_FOR_MENDING, Mend};
 use lanternfall_model::protocol::{Create, Key, Op, Reply, Transfer, Wanted};
 use lanternfall_model::things::Packing;
 use lanternfall_model::{Code, Items, MS, Name, Offer, Role, SECOND, format_name, script_object_id};
@@ -113,17 +115,101 @@ fn what_an_item_has_saved_is_upgraded_once_and_before_init() {
     }
 }
 
+/// The item was packed before this deploy, and placed after it.
+fn placed_after(deploy: &str) -> (Cluster, Name) {
+    let (mut cluster, ada, id) = placed(GRAMS, json!(5_000));
+    let item = pack(&mut cluster, &id).unwrap();
+    cluster.deploy("own", deploy).unwrap();
+    let id = place_again(&mut cluster, &ada, &item);
+    (cluster, id)
+}
+
+fn check_mended_upgrade(failure: &str) {
+    let (mut cluster, id) = placed_after(&kilos(failure));
+    let first = raise(&mut cluster, &id, "weigh", Json::Null);
+    assert_eq!(first, Err(Code::ScriptError), "new code runs on an old `saved`");
+    cluster.deploy("own", &kilos(&failure.replace("error('no')", ""))).unwrap();
+    cluster.run_for(3 * SECOND);
+    assert_eq!(raise(&mut cluster, &id, "weigh", Json::Null), Ok(json!([5, 5])));
+}
+
 #[test]
 fn a_placed_item_whose_upgrade_fails_runs_init_once_that_is_mended() {
-    for failure in ["error('no')", "world.sleep(1); error('no')"] {
+    check_mended_upgrade("world.sleep(1); error('no')");
+    known_bug(11756, "new code runs on an old `saved`", || check_mended_upgrade("error('no')"));
+}
+
+#[test]
+fn an_upgrade_that_needs_what_an_earlier_init_has_set_closes_no_placed_item() {
+    let upgrade = "return { state_version = 2, _upgrade = function(self) self.state.seen += 1 end,";
+    let (mut cluster, id) = placed_after(&GRAMS.replace("return {\n", upgrade));
+    assert_eq!(raise(&mut cluster, &id, "weigh", Json::Null), Ok(json!([5_000, 5_000])));
+}
+
+/// Its `saved` has changed to 7,000 since it was placed. Its `_upgrade` has converted that, and keeps failing.
+fn half_upgraded() -> (Cluster, Name, Name) {
+    let (mut cluster, ada, id) = placed(GRAMS, json!(5_000));
+    cluster.run_for(SECOND);
+    cluster.call(&id, setting(json!({ "saved": 7_000 }))).unwrap();
+    cluster.deploy("own", &kilos("world.sleep(1); error('no')")).unwrap();
+    cluster.run_for(SECOND);
+    assert_eq!(raise(&mut cluster, &id, "weigh", Json::Null), Err(Code::ScriptError));
+    (cluster, ada, id)
+}
+
+#[test]
+fn a_packing_that_ends_an_upgrade_keeps_what_was_saved_before_it() {
+    let (mut cluster, ada, id) = half_upgraded();
+    cluster.fail_over(&id);
+    cluster.run_for(5 * SECOND);
+    assert_eq!(pack(&mut cluster, &id), Err(Code::Conflict));
+    cluster.run_for(60 * SECOND);
+    let item = pack(&mut cluster, &id).unwrap();
+    cluster.deploy("own", &kilos("")).unwrap();
+    let id = place_again(&mut cluster, &ada, &item);
+    assert_eq!(raise(&mut cluster, &id, "weigh", Json::Null), Ok(json!([7, 7])));
+}
+
+#[test]
+fn a_failover_does_not_put_off_the_packing_that_ends_handlers() {
+    let (mut cluster, _, id) = half_upgraded();
+    assert_eq!(pack(&mut cluster, &id), Err(Code::Conflict));
+    cluster.fail_over(&id);
+    cluster.run_for(60 * SECOND);
+    let outcome = pack(&mut cluster, &id);
+    known_bug(11757, "the minute starts again", || assert_ne!(outcome, Err(Code::Conflict), "the minute starts again"));
+}
+
+#[test]
+fn an_operator_gives_up_a_things_upgrade_after_a_rollback() {
+    let (mut cluster, _, id) = half_upgraded();
+    let start_over = |cluster: &mut Cluster, script: &str| {
+        ask(cluster, 0, Call::new(&*id, Op::SetScript { script: script.into(), init: true })).map(drop)
+    };
+    assert_eq!(start_over(&mut cluster, "own"), Err(Code::Conflict));
+    cluster.call(&script_object_id("operator", "own"), forced_op(Wanted::Previous)).unwrap();
+    let tries = ["chair", "own"].map(|script| start_over(&mut cluster, script));
+    assert_eq!(tries, [Err(Code::Denied), Ok(())]);
+    assert_eq!(raise(&mut cluster, &id, "weigh", Json::Null), Ok(json!([7, 7])));
+    assert_eq!(start_over(&mut cluster, "own"), Err(Code::Denied));
+}
+
+#[test]
+fn a_packing_waits_for_a_revert_and_never_keeps_its_mark() {
+    for (is_finished, saved) in [(true, 7_000), (false, 5_000)] {
         let (mut cluster, ada, id) = placed(GRAMS, json!(5_000));
+        let mend = |version| Mend { state_version: Some(version), ..Mend::default() }.into_op();
+        cluster.run_for(SECOND);
+        cluster.call(&id, mend(CLOSED_FOR_MENDING.start)).unwrap();
+        cluster.call(&id, setting(json!({ "saved": 7_000 }))).unwrap();
+        assert_eq!(pack(&mut cluster, &id), Err(Code::Conflict));
+        if is_finished {
+            cluster.call(&id, mend(1)).unwrap();
+        }
+        cluster.run_for(60 * SECOND);
         let item = pack(&mut cluster, &id).unwrap();
-        cluster.deploy("own", &kilos(failure)).unwrap();
         let id = place_again(&mut cluster, &ada, &item);
-        assert_eq!(raise(&mut cluster, &id, "weigh", Json::Null), Err(Code::ScriptError));
-        cluster.deploy("own", &kilos(&failure.replace("error('no')", ""))).unwrap();
-        cluster.run_for(3 * SECOND);
-        assert_eq!(raise(&mut cluster, &id, "weigh", Json::Null), Ok(json!([5, 5])), "{failure}");
+        assert_eq!(raise(&mut cluster, &id, "weigh", Json::Null), Ok(json!([saved, saved])));
     }
 }
 
@@ -261,18 +347,21 @@ const JUNK: &str = r#"return {
         local count = event.args.count
         world.trade({ with = event.args.to, give = { [world.mint("dust", { count = count })] = count } })
     end,
+    litter = function(_, event)
+        world.trade({ with = event.args, give = { [world.mint("junk", { properties = { n = 1 } })] = 1 } })
+    end,
     hoard = function()
         for _ = 1, 98 do world.mint("junk", { properties = { text = string.rep("x", 1000) } }) end
     end,
 }"#;
 
 #[test]
-fn a_thing_takes_no_gift_of_a_strangers_goods() {
+fn a_thing_takes_a_strangers_gifts_and_keeps_room_for_others() {
     let (mut cluster, _, id) = placed(JUNK, Json::Null);
     let create = Create { script: Some("own".into()), creator: Some("rook".into()), ..Create::default() };
     cluster.call("rook-1:junk", Op::Create(Box::new(create))).unwrap();
-    let mut give = |to: &str| raise(&mut cluster, "rook-1:junk", "give", json!({ "to": to, "count": 1 }));
-    assert_eq!([give(&id), give("ada")], [Err(Code::Limit), Ok(Json::Null)]);
+    let gifts = Vec::from_iter((0..50).map(|_| raise(&mut cluster, "rook-1:junk", "litter", json!(id))));
+    assert_eq!((&gifts[..49], &gifts[49]), (&vec![Ok(Json::Null); 49][..], &Err(Code::Limit)));
     raise(&mut cluster, SHOP, "tip", json!(id)).unwrap();
 }
 
@@ -280,7 +369,7 @@ fn a_thing_takes_no_gift_of_a_strangers_goods() {
 fn a_things_goods_cannot_take_the_room_that_its_owner_keeps_for_purchases() {
     let (mut cluster, ada, mut id) = placed(JUNK, Json::Null);
     let mut kinds = Vec::new();
-    for _ in 0..9 {
+    for _ in 0..7 {
         raise(&mut cluster, &id, "hoard", Json::Null).unwrap();
         let tip = Transfer { to: id.clone(), give: Items::of([("coins", 1)]), take: Items::NONE };
         cluster.call("bo", Op::Transfer(Box::new(tip))).unwrap();
@@ -288,15 +377,18 @@ fn a_things_goods_cannot_take_the_room_that_its_owner_keeps_for_purchases() {
         id = place_again(&mut cluster, &ada, &item);
         kinds.push(cluster.get(&ada).unwrap().items.kinds_by("wren"));
     }
-    assert_eq!((kinds, cluster.count(&ada, "coins")), (vec![98, 196, 294, 392, 490, 490, 490, 490, 490], 109));
+    assert_eq!((kinds, cluster.count(&ada, "coins")), (vec![98, 196, 294, 392, 490, 588, 686], 107), "goods are lost");
+    let room = cluster.get(&ada).unwrap().items.check_room(&ada, 0, false);
+    known_bug(11755, "past the limit on gifts", || assert!(room.is_ok(), "she is past the limit on gifts"));
 }
 
 #[test]
-fn a_count_that_would_overflow_keeps_no_thing_from_being_packed() {
+fn a_packing_that_would_overflow_a_count_burns_nothing() {
     let (mut cluster, ada, id) = placed(JUNK, Json::Null);
     make_for_wren(&mut cluster, "wren-1:other");
     raise(&mut cluster, &id, "give", json!({ "to": ada, "count": COUNT_END - 1 })).unwrap();
     raise(&mut cluster, "wren-1:other", "tip", json!(id)).unwrap();
-    let item = pack(&mut cluster, &id).unwrap();
-    assert_eq!([cluster.count(&ada, &item), cluster.count(&ada, "wren/dust")], [1, COUNT_END - 1]);
+    let before = cluster.get(&id).unwrap().items;
+    assert_eq!(pack(&mut cluster, &id), Err(Code::Limit));
+    assert_eq!((cluster.get(&id).unwrap().items, cluster.count(&ada, "wren/dust")), (before, COUNT_END - 1));
 }

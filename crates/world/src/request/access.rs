@@ -302,6 +302,8 @@ fn ruling_for_thing(holder: &Principal, op: &Op) -> Option<Result<(), Error>> {
     Some(match op {
         Op::Pack(_) => Ok(()),
         Op::Delete => allow(false, "a thing is its owner's, and cannot be deleted; pack it"),
+        // Its owner checks that this only gives up a start.
+        Op::SetScript { init: true, .. } if holder.role == Role::Operator => Ok(()),
         _ if matches!(op, Op::SetScript { .. }) || matches!(op, Op::Mend(mend) if mend.removes_script) => {
             allow(false, "a thing's script is the one that its item names")
         }

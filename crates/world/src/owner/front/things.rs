@@ -60,7 +60,7 @@ impl Owner {
             Items::unique(&successor(old, &self.running.name_unique(&kind, &self.books, &mut cx.link)), properties)
         });
         let own = minted.clone().unwrap_or_else(|| Items::unique(old, properties));
-        let give = packing.contents(id, &items).plus(&own);
+        let give = items.minus(&Items::of([(old, 1)])).plus(&own);
         let mut legs = Legs::from(Leg { with: packing.receiver(id).into(), give, take: Items::NONE });
         legs.minted = minted.map(Into::into);
         self.begin_things_trade(job, legs, cx);

@@ -6,14 +6,22 @@
 use crate::context::Context;
 use crate::ledger::INIT_TIMER;
 use crate::owner::Owner;
-use crate::owner::objects::starts::PLACED;
+use crate::owner::objects::starts::{BEFORE, PLACED};
 use crate::previous;
 use crate::versions::check_fit;
-use lanternfall_model::things::{own_item, saved_version};
+use lanternfall_model::things::{is_thing, own_item, saved_version, with_saved};
 use lanternfall_model::{Name, Packed};
 use lanternfall_script::Script;
 
 impl Owner {
+    /// For the arguments of an `_upgrade` that is about to begin.
+    pub(super) fn with_saved_before(&self, id: &Name, args: Packed, cx: &Context) -> Packed {
+        match self.books.objects.get(id).filter(|_| is_thing(id) && previous::items_keep_versions(cx.link.format)) {
+            Some(thing) => args.patched(&Packed::map([(BEFORE, with_saved(&Packed::EMPTY_MAP, &thing.state))])),
+            None => args,
+        }
+    }
+
     /// For an object whose `_init` is due.
     pub(super) fn must_upgrade_first(&self, id: &Name, script: &Script, cx: &Context) -> bool {
         let version_in_item = || {

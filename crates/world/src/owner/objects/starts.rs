@@ -42,6 +42,8 @@ fn timer(name: Name, due_ms: u64) -> Timer {
 
 /// Marks the arguments of an `_upgrade` that comes before a placed thing's `_init`.
 pub const PLACED: &str = "placed";
+/// The argument of a thing's `_upgrade` that keeps the `saved` it began with, for a packing that ends it half-way.
+pub const BEFORE: &str = "before";
 
 impl Start {
     pub fn is_upgrade_before_init(&self) -> bool {

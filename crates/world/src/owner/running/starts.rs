@@ -57,7 +57,9 @@ impl Owner {
     /// This is in the same log entry as the handler's last turn.
     pub(super) fn end_start(&mut self, start: &Start, error: Option<&Error>, cx: &mut Context) {
         let id = &start.event.object;
-        if let Some(error) = error {
+        // An `_upgrade` may count on fields that only an earlier `_init` has set. Its `saved` is then left to `_init`.
+        let is_passed_over = |error: &Error| start.is_upgrade_before_init() && error.code == Code::ScriptError;
+        if let Some(error) = error.filter(|error| !is_passed_over(error)) {
             return self.start_failed(id, timer_for(start), error, cx);
         }
         let script = self.books.scripts.get(&start.script).expect("a handler's code is kept");

@@ -6,10 +6,13 @@
 use crate::context::Context;
 use crate::fast_paths::FastPath;
 use crate::owner::Owner;
+use crate::owner::objects::starts::BEFORE;
 use crate::previous;
 use crate::request::Job;
+use crate::versions::UPGRADE;
 use lanternfall_model::items::creator_of;
 use lanternfall_model::limits::WORN_THINGS;
+use lanternfall_model::mending::CLOSED_FOR_MENDING;
 use lanternfall_model::protocol::{Create, Op, Reply};
 use lanternfall_model::things::{
     Placement, changed_properties, check_saved, own_item, saved_version, script_of, with_saved,
@@ -100,22 +103,39 @@ impl Owner {
         properties: &Packed,
         cx: &Context,
     ) -> Option<Packed> {
-        let version = previous::items_keep_versions(cx.link.format).then(|| self.books.state_version_of(id));
-        changed_properties(properties, &self.books.objects.get(id)?.state, version)
+        let (state, version) = (&self.books.objects.get(id)?.state, self.books.state_version_of(id));
+        if self.is_closed_for_mending(id) {
+            return None;
+        }
+        if !previous::items_keep_versions(cx.link.format) {
+            return changed_properties(properties, state, None);
+        }
+        let start = self.unfinished_start(id).map(|handler| &self.running.handlers.by_id[&handler].start);
+        let Some(upgrade) = start.filter(|start| start.event.name == UPGRADE) else {
+            return changed_properties(properties, state, Some(version));
+        };
+        // The state's `saved` may be half converted, and then fits no version.
+        match upgrade.event.args.field(BEFORE.as_bytes()) {
+            [] => changed_properties(properties, properties, saved_version(properties).or(Some(version))),
+            before => changed_properties(properties, &Packed::from_bytes(before), Some(version)),
+        }
+    }
+
+    /// Its version is then only a mark, and its state may be half reverted.
+    pub(super) fn is_closed_for_mending(&self, id: &Name) -> bool {
+        CLOSED_FOR_MENDING.contains(&self.books.state_version_of(id))
     }
 
     /// Whether the receiver has been promised all that the thing is now, and no handler is in the way.
     fn check_packing(&self, number: u64, cx: &Context) -> Result<Renaming, Error> {
         let (job, legs): (&Job, &Legs) = self.things_trade(number);
-        let (Op::Pack(packing), id, given) = (&job.op, &job.object, &legs[0].give) else {
-            unreachable!("it is no placing")
-        };
+        let (id, given) = (&job.object, &legs[0].give);
         let has_changed = || Error::conflict_at(id, "has changed");
         let object = self.books.objects.get(id).ok_or_else(|| crate::request::no_such_object(id))?;
         let (old, new) = own_item(id, &object.items).zip(own_item(id, given)).ok_or_else(has_changed)?;
         let properties = Packed::from_bytes(given.properties_of(new.as_bytes()).unwrap_or_default());
         let is_as_promised = self.properties_after_packing(id, &properties, cx).is_none()
-            && packing.contents(id, &object.items) == packing.contents(id, given);
+            && object.items.minus(&Items::of([(old, 1)])) == given.minus(&Items::of([(new, 1)]));
         let has_sends_left = self.has_too_many_sends(id) || self.has_too_many_failed_sends(id);
         if !is_as_promised || self.has_handler_in_its_way(job) || has_sends_left {
             return Err(has_changed());

@@ -3,26 +3,21 @@
 //! The entry with the verdict also makes or deletes the object (`running::things`), so exactly one of the two holds the item.
 //! Nothing is logged here before that entry. The verdict is kept and sent as a handler's is.
 
+use crate::Backing;
 use crate::context::Context;
 use crate::fast_paths::FastPath;
 use crate::owner::Owner;
 use crate::owner::trading::live::{Asker, Trade};
 use crate::request::{Caller, Job};
-use crate::{Backing, Prepare};
 use lanternfall_model::items::creator_of;
 use lanternfall_model::presence::Warrant;
 use lanternfall_model::protocol::Op;
-use lanternfall_model::things::{other_goods, own_item};
-use lanternfall_model::{Code, Error, Items, Legs, Name, Packed, Role, limits};
+use lanternfall_model::things::own_item;
+use lanternfall_model::{Code, Error, Items, Legs, Name, Packed, Role};
 use std::sync::Arc;
 
 /// A sealed thing still changes while its earlier trades end. A packing starts again so often for those.
 const LOST_RACES_MAX: u8 = 64;
-
-/// The vote of a receiver that a packing would flood with this creator's goods.
-fn too_many_goods(creator: &str) -> Error {
-    Code::Limit.because(format!("a packing's receiver has no room for more of {creator}'s goods"))
-}
 
 impl Owner {
     pub(in crate::owner) fn begin_things_trade(&mut self, job: Job, legs: Legs, cx: &mut Context) {
@@ -88,17 +83,12 @@ impl Owner {
         self.schedule.queues.push_request(queue, job, cx.link.now);
     }
 
-    /// The request's trade has been aborted. A packing starts again if only its thing's changes or goods were in the way.
-    pub(in crate::owner) fn fail_thing(&mut self, mut job: Job, error: Error, cx: &mut Context) {
-        let id = job.object.clone();
-        let Op::Pack(packing) = &mut job.op else {
+    /// The request's trade has been aborted. A packing starts again if only its thing's changes were in the way.
+    pub(in crate::owner) fn fail_thing(&mut self, job: Job, error: Error, cx: &mut Context) {
+        if !matches!(job.op, Op::Pack(_)) {
             return self.answer(job.origin, Err(error), Some(self.books.revision), cx);
-        };
-        let Some(thing) = self.books.objects.get(&id) else { return self.fail_removal(job, error, cx) };
-        let goods = other_goods(&id, &thing.items);
-        if let Some(creator) = goods.makers().into_iter().find(|creator| too_many_goods(creator) == error) {
-            packing.unwanted_creators.push(creator.into());
-        } else if !matches!(error.code, Code::Conflict | Code::Insufficient) {
+        }
+        if !matches!(error.code, Code::Conflict | Code::Insufficient) || self.books.objects.get(&job.object).is_none() {
             return self.fail_removal(job, error, cx);
         }
         self.pack_again(job, cx);
@@ -114,7 +104,7 @@ impl Owner {
         self.schedule.queues.push_cure(queue, job);
     }
 
-    /// The packing's trade has been aborted, since its thing is not as promised or its receiver cannot take all of it.
+    /// The packing's trade has been aborted, since its thing is not as promised.
     fn pack_again(&mut self, mut job: Job, cx: &mut Context) {
         let Op::Pack(packing) = &mut job.op else { unreachable!("only a packing starts again") };
         packing.lost_races += 1;
@@ -129,27 +119,5 @@ impl Owner {
     pub(in crate::owner) fn fail_removal(&mut self, job: Job, error: Error, cx: &mut Context) {
         self.lift_seal(&job.object, cx.link.now);
         self.answer(job.origin, Err(error), Some(self.books.revision), cx);
-    }
-
-    /// A thing's script decides what the thing holds. So goods that it brings along must not take the room that its receiver
-    /// keeps for purchases, if that has more of their creator's kinds than gifts could bring. Nor may they overflow a count.
-    #[inline]
-    pub(super) fn check_packed_goods(
-        &self,
-        Prepare { coordinator, participant: id, credit, .. }: &Prepare,
-    ) -> Result<(), Error> {
-        if !credit.may_have_unique() || own_item(coordinator, credit).is_none() {
-            return Ok(());
-        }
-        let goods = other_goods(coordinator, credit);
-        let Some(receiver) = self.books.objects.get(id).filter(|_| !goods.is_empty()) else { return Ok(()) };
-        let had = self.books.holds_on(id).iter().fold(receiver.items.clone(), |all, hold| all.plus(&hold.credit));
-        if let Some((item, _)) = goods.iter().find(|(item, count)| had.count(item) + count >= limits::COUNT_END) {
-            return Err(too_many_goods(creator_of(&String::from_utf8_lossy(item))));
-        }
-        let next = had.plus(credit);
-        let makers = if next.check_room(id, 0, false).is_ok() { Vec::new() } else { goods.makers_of_new_goods(&had) };
-        let flooder = makers.into_iter().find(|creator| next.kinds_by(creator) > limits::CREATORS_KINDS_BY_GIFT);
-        flooder.map_or(Ok(()), |creator| Err(too_many_goods(creator)))
     }
 }
