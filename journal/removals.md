@@ -39,7 +39,7 @@ Staying behind the client's earlier requests at the back was not enough either, 
 | Refuse strangers' gifts, and burn only what breaks both limits | Built, and taken out. A stranger could make a packing burn a player's goods (11750), and a shop could not deliver to a pet (11753). |
 | Burn only the goods of the thing's maker | She may have sold those too, and a stranger can still fill the inventory. |
 
-The first option stands: strangers' gifts stop at half of a thing's kinds, and a packing hands over everything or fails. No rule that burns was found safe, so bug 11755 is open.
+The first option stands: strangers' gifts stop at half of a thing's kinds, and a packing hands over everything or fails. No rule that burns was found safe, so bugs 11755 and 11759 are open.
 
 ## Versions
 

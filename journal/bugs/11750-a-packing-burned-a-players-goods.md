@@ -8,4 +8,4 @@
 
 **Test.** `a_packing_that_would_overflow_a_count_burns_nothing`, in `stories/packings.rs`.
 
-**Cost.** Bug 11755 is open again.
+**Cost.** Bugs 11755 and 11759 are open again.

@@ -750,6 +750,7 @@ Up to 94 they are the bugs of 62b93f0, ranked within their kinds. Those from 100
 | [11756](11756-a-failed-upgrade-of-a-placed-item-is-skipped.md) | A placed item's `_upgrade` is skipped if it fails at once | Open |
 | [11757](11757-a-failover-restarts-a-packings-minute.md) | A failover restarts the minute after which a packing ends handlers | Open |
 | [11758](11758-a-half-upgraded-thing-could-not-be-reverted.md) | A half-upgraded thing could not be reverted | Fixed |
+| [11759](11759-a-strangers-gifts-keep-a-packing-out.md) | Two gifts from a stranger keep a thing from being packed | Open |
 | [10800](10800-a-final-timeout-is-resent-for-ever.md) | The advice for a timeout that its key keeps was to resend it, which looped for ever | Fixed |
 | [10200](10200-a-shift-by-two-to-the-31.md) | A shift by 2^31 bits left its value as it was | Fixed |
 | [11300](11300-a-shared-limit-of-the-engine-ended-paid-handlers.md) | A limit that handlers share in the engine ended paid ones | Fixed |

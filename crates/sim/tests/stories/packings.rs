@@ -355,11 +355,26 @@ const JUNK: &str = r#"return {
     end,
 }"#;
 
+fn make_for_rook(cluster: &mut Cluster) {
+    let create = Create { script: Some("own".into()), creator: Some("rook".into()), ..Create::default() };
+    cluster.call("rook-1:junk", Op::Create(Box::new(create))).unwrap();
+}
+
+#[test]
+fn a_strangers_gifts_keep_no_thing_from_being_packed() {
+    let (mut cluster, ada, id) = placed(JUNK, Json::Null);
+    make_for_rook(&mut cluster);
+    for (to, count) in [(&ada, COUNT_END - 1), (&id, 1)] {
+        raise(&mut cluster, "rook-1:junk", "give", json!({ "to": to, "count": count })).unwrap();
+    }
+    let outcome = pack(&mut cluster, &id);
+    known_bug(11759, "it cannot be packed", || assert_ne!(outcome, Err(Code::Limit), "it cannot be packed"));
+}
+
 #[test]
 fn a_thing_takes_a_strangers_gifts_and_keeps_room_for_others() {
     let (mut cluster, _, id) = placed(JUNK, Json::Null);
-    let create = Create { script: Some("own".into()), creator: Some("rook".into()), ..Create::default() };
-    cluster.call("rook-1:junk", Op::Create(Box::new(create))).unwrap();
+    make_for_rook(&mut cluster);
     let gifts = Vec::from_iter((0..50).map(|_| raise(&mut cluster, "rook-1:junk", "litter", json!(id))));
     assert_eq!((&gifts[..49], &gifts[49]), (&vec![Ok(Json::Null); 49][..], &Err(Code::Limit)));
     raise(&mut cluster, SHOP, "tip", json!(id)).unwrap();
