@@ -237,16 +237,23 @@ pub fn refusals(bundle: &str) -> Vec<Finding> {
     let Some(files) = parse(bundle) else { return Vec::new() };
     let Review { by_handler, shifts, .. } = if may_have_gaps(bundle) { review(&files) } else { Review::default() };
     let findings = shifts.into_iter().chain(by_handler.into_iter().flat_map(|(_, findings)| findings));
-    locate(&files, findings.chain(failing_edits(&files)).collect())
+    locate(&files, findings.chain(failing_edits(&files).0).collect())
 }
 
-fn failing_edits(files: &[File]) -> Problems {
-    let (mut walk, mut problems) = (Walk::load(files), Vec::new());
+/// These walks begin no further handler after so many steps, so that they make no script too slow to deploy.
+const EDIT_STEPS_MAX: usize = 20 * walk::STEPS_MAX;
+
+/// Also returns the steps that it has taken.
+fn failing_edits(files: &[File]) -> (Problems, usize) {
+    let (mut walk, mut problems, mut steps) = (Walk::load(files), Vec::new(), 0);
     for name in walk.handler_names() {
+        if steps > EDIT_STEPS_MAX {
+            break;
+        }
         // No rival passes a start.
         for waits in [Waits::Turns, Waits::Open].into_iter().take(if name.text.is_some_and(is_start) { 1 } else { 2 }) {
             walk.stale_edits = Some(Default::default());
-            walk.handler(name, waits);
+            steps += walk.handler(name, waits).steps;
             for (line, held, gap) in walk.stale_edits.take().into_iter().flat_map(|edits| edits.found) {
                 let (gap_at, when) = (
                     name_of(files, gap.line, line),
@@ -260,7 +267,7 @@ fn failing_edits(files: &[File]) -> Problems {
             }
         }
     }
-    problems
+    (problems, steps)
 }
 
 /// The looks for which a handler is stopped if version 0.2.0 could have deployed its script.
@@ -364,4 +371,21 @@ fn explain(files: &[File], fault: &Fault, read: &Read) -> String {
         "{problem} before the {wait} on {gap_at}, and other handlers may {advice} \
          the {wait}, or write {call}, {{ hold = true }}) to keep them out, or {{ hold = false }} if this is safe"
     )
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Bug 11506.
+    #[test]
+    fn the_search_for_failing_edits_does_not_grow_with_a_large_script() {
+        let tests = String::from_iter((0..150).map(|n| format!("if self.state.a{n} then total += {n} end\n")));
+        let quests = String::from_iter((0..600).map(|n| format!("function t.q{n}(self) return score(self) end\n")));
+        let source = format!(
+            "local t = {{}}\nlocal function score(self) local total = 0\n{tests}return total end\n{quests}return t"
+        );
+        let (problems, steps) = failing_edits(&parse(&source).unwrap());
+        assert!(problems.is_empty() && steps <= EDIT_STEPS_MAX + 2 * walk::STEPS_MAX, "{steps} steps");
+    }
 }
