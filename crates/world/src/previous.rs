@@ -44,7 +44,7 @@ pub fn items_keep_versions(format: Format) -> bool {
     format > PREVIOUS
 }
 
-/// Format 9 has no `PeerMessage::Voters`.
+/// Format 9 has no `PeerMessage::Voters` or `SavedByUnsettled`.
 pub fn lacks_word_of_voters(format: Format) -> bool {
     format <= PREVIOUS
 }

@@ -146,3 +146,16 @@ fn a_process_that_its_shard_has_not_taken_in_does_not_vouch_for_its_node() {
         }
     }
 }
+
+#[test]
+fn a_revocation_is_answered_beside_a_dead_node_and_one_on_a_new_disk() {
+    let mut cluster = Cluster::ready(Setup::new(5, 1));
+    let keepers = cluster.map().shard_of(MAP_OBJECT).members.clone();
+    let (dead, emptied) = ((1..=5).find(|node| !keepers.contains(node)).unwrap(), keepers[3]);
+    [dead, emptied].into_iter().for_each(|node| cluster.crash(node, Crash::Kill));
+    cluster.host_mut(emptied).empty_folder();
+    cluster.start(emptied);
+    cluster.run_for(3 * SECOND);
+    revoke(&mut cluster).unwrap();
+    assert_no_node_takes_it(&mut cluster);
+}

@@ -47,6 +47,8 @@ impl HeldAnswer {
 pub struct Saving {
     /// How many of the directory's revocations, from the first on, each node has saved.
     pub saved: Map<NodeId, usize>,
+    /// The same for a process on an empty or moved folder. Its disk outlasts a power cut, but its node may be unaware elsewhere.
+    pub saved_by_unsettled: Map<NodeId, usize>,
     /// How many of its own node's revocations the directory is known to have.
     pub adopted: usize,
     held: Vec<HeldAnswer>,
@@ -102,7 +104,9 @@ impl Saving {
                 !map.shards.iter().any(may_serve_unaware)
                     && now >= *self.spread_at.entry(held.needs).or_insert(now + TIME_TO_SPREAD)
             };
-            map.nodes.len() - lacking >= lists_to_save(map) && (lacking == 0 || held.has_new_token() || has_spread())
+            let is_on_disk = |node: &NodeId| !lacks(node) || self.saved_by_unsettled.get(node) >= Some(&held.needs);
+            map.nodes.iter().filter(|node| is_on_disk(&node.id)).count() >= lists_to_save(map)
+                && (lacking == 0 || held.has_new_token() || has_spread())
         };
         let due = self.held.extract_if(.., is_due).collect();
         self.spread_at.retain(|needs, _| self.held.iter().any(|held| held.needs == *needs));

@@ -89,10 +89,13 @@ impl Node {
         let mut own = self.map().shards.iter().filter(|shard| shard.members.contains(&me));
         self.bulletins.speaks_for_node = self.bulletins.speaks_for_node
             || (self.knows_revocations() && own.all(|shard| self.log.is_settled_voter(shard.id)));
-        if self.bulletins.reported() != Tally::default() {
-            let saved = PeerMessage::SavedRevoked(self.bulletins.saved);
-            self.cx.link.send_to_shard(self.cx.link.routes.shard_of(&MAP_ID), saved);
-        }
+        let word = match self.bulletins.saved {
+            saved if saved == Tally::default() => return,
+            saved if self.bulletins.speaks_for_node => PeerMessage::SavedRevoked(saved),
+            _ if crate::previous::lacks_word_of_voters(self.map().format) => return,
+            saved => PeerMessage::SavedByUnsettled(saved),
+        };
+        self.cx.link.send_to_shard(self.cx.link.routes.shard_of(&MAP_ID), word);
     }
 
     /// The directory's log may lack some: disks are barred without it, and it may itself have been on a barred disk.
