@@ -699,6 +699,7 @@ Up to 94 they are the bugs of 62b93f0, ranked within their kinds. Those from 100
 | [11433](11433-proxy-reads-another-store-key.md) | A proxy's path read another key of a store | Partly fixed |
 | [11434](11434-a-late-write-passes-a-later-one.md) | A write that had timed out undid a later one | Fixed |
 | [11435](11435-python-ends-a-watch-at-a-passing-error.md) | Python ended a watch at an error that would have passed | Fixed |
+| [11436](11436-a-later-call-passes-at-the-second-try.md) | A later call passes one that waits for over 2 s | Open |
 | [11103](11103-a-slow-reader-crashes-a-node.md) | A slow reader of batches or streams crashed a node | Fixed |
 | [11104](11104-one-creator-locks-out-new-players.md) | One creator filled the reserve, and no player could be made | Fixed |
 | [11105](11105-a-full-node-loads-the-world-after-a-restart.md) | After a restart of all, a full node loaded most of the world, and aborted | Fixed |

@@ -16,6 +16,7 @@ from lanternfall.errors import UnsentError
 from lanternfall.links import Answer, Request
 
 from .insides import ok, refusal, transport_of, trust_token
+from .known_bug import known_bug
 
 
 class Frames(unittest.TestCase):
@@ -63,6 +64,16 @@ class Frames(unittest.TestCase):
         with patch.object(transport_of(client), "request", answer):
             results = client.frame("r", 1, {}, events).results
         self.assertEqual([getattr(it, "code", None) for it in results], ["refused", None, None, None, "refused", None])
+
+
+class Order(unittest.TestCase):
+    def test_a_call_may_keep_its_place_at_the_owner_for_as_long_as_its_caller_waits(self) -> None:
+        client = Client(["http://127.0.0.1:1"], "token", timeout_s=60)
+        with patch.object(transport_of(client), "_attempt", side_effect=[ok({"version": 2})]) as attempt:
+            trust_token(client).send("r:sign", "paint", avatar="ada", key="k")
+        _, _, wait_s = attempt.call_args.args
+        with known_bug(11436, "the owner turns it away early"):
+            self.assertGreater(wait_s, 5, "the owner turns it away early")
 
 
 class Loads(unittest.TestCase):
