@@ -10,10 +10,11 @@ Two more causes were counts that were too low, and buffers that had no count.
 | Data, keys and work under way | 50%, or 67% after a takeover | `owner/memory/node_room.rs`, as before |
 | Shards' buffers | 10% | One level for all buffers of all shards, in the same file |
 | The log's entries | 8% | `log`: `node/backlogs.rs` |
-| The gateway's unread answers | 8%, and 32 MiB of the fixed part | `gateway`: `unread.rs` |
-| Everything, as the allocator counts it | The shards' counts and 25%, and at most 90% | The room for data shrinks by any excess |
+| The gateway's unread answers | 8%, and 16 MiB of the fixed part | `gateway`: `unread.rs` |
+| Everything, as the allocator counts it | The shards' counts, 20% and 16 MiB, and at most 90% | The room for data shrinks by any excess |
 
-The last row is what makes it one budget. A buffer that no one has counted still draws on it. The 25% are chosen so that a full node, at 42% + 25%, stays under 90% when it inherits a third.
+The last row is what makes it one budget. A buffer that no one has counted still draws on it. The 20% are chosen so that a full node, at 42% + 20%, stays under 90% when it inherits a third.
+At 75%, buffers and caches shrink, creators' data stops, and ownerless shards are loaded a few at a time.
 
 ## Options that were argued and dropped
 
@@ -38,3 +39,15 @@ Four nodes of a debug build took two rounds of 1,000 events for each kind. These
 | Watches of different ids | 23.7, and 5.9 before | 20.1 | 28 |
 | Listens to different ids | 23.7, and 5.9 before | 18.7 | 19 |
 | Sleeping handlers | 36.0 | 53.2 | 61 |
+
+## What the fill found
+
+`harness fill` ran on four nodes that shared four busy cores. The build changed between the runs, and the planned 20 seeds were not reached.
+
+| Seed | Memory | Mix | Outcome |
+|---|---|---|---|
+| 3 | 2 GiB | Timers | A node aborted after the restart of all ([bug 11105](bugs/11105-a-full-node-loads-the-world-after-a-restart.md)). It passed after that fix, with 609 MiB counted and 763 MiB resident on the fullest node, and 852 and 1,091 after the failover. |
+| 1, 2, 4, 5 | 512 MiB | Various | Passed. The fullest node counted 49 to 86 MiB, of a bound of 90. |
+| 6 | 512 MiB | Large watched objects, among others | Aborted with a slack of 25% and 64 MiB, and passed once with 20% and 16 MiB |
+| 7 | 512 MiB | Large watched objects | Still aborts in most runs ([bug 11111](bugs/11111-a-small-node-under-every-pressure-aborts.md)) |
+| 8 to 11 | 512 MiB | Various | Stopped after a minute for lack of time, with no abort so far |

@@ -703,11 +703,12 @@ Up to 94 they are the bugs of 62b93f0, ranked within their kinds. Those from 100
 | [11103](11103-a-slow-reader-crashes-a-node.md) | A slow reader of batches or streams crashed a node | Fixed |
 | [11104](11104-one-creator-locks-out-new-players.md) | One creator filled the reserve, and no player could be made | Fixed |
 | [11105](11105-a-full-node-loads-the-world-after-a-restart.md) | After a restart of all, a full node loaded most of the world, and aborted | Fixed |
-| [11110](11110-redeploys-fill-the-shards.md) | Redeploys filled shards with code that was no one's | Fixed |
 | [11106](11106-a-bad-bit-and-a-split-stop-all-snapshots.md) | A bad bit and a split stopped all of a node's snapshots | Fixed |
 | [11107](11107-one-creator-stops-all-deploys.md) | One creator's deploys kept everyone else from the compiler | Fixed |
 | [11108](11108-a-late-deploy-undoes-a-rollback.md) | A deploy applied after its deadline, and undid a rollback | Fixed |
 | [11109](11109-an-old-script-holds-the-core.md) | An old script held the core for a second at each load | Fixed |
+| [11110](11110-redeploys-fill-the-shards.md) | Redeploys filled shards with code that was no one's | Fixed |
+| [11111](11111-a-small-node-under-every-pressure-aborts.md) | A node under a `ulimit -d` of 512 MiB can still abort when every kind of load meets a failover | Open |
 | [10700](10700-a-paused-reach-keeps-an-old-offer.md) | A handler with a reach kept an offer or a time from before an earlier handler | Fixed |
 | [10701](10701-a-reach-chases-a-changing-price.md) | A trade after a write waits while the field in its terms keeps changing | Fixed |
 | [10702](10702-a-short-pot-ends-a-paid-handler.md) | Trades that lacked items together ended their handler | Fixed |
