@@ -16,6 +16,8 @@ Two more causes were counts that were too low, and buffers that had no count.
 The last row is what makes it one budget. A buffer that no one has counted still draws on it. The 20% are chosen so that a full node, at 42% + 20%, stays under 90% when it inherits a third.
 At 75%, buffers and caches shrink, creators' data stops, and ownerless shards are loaded a few at a time.
 
+A node's own shards that are away or splitting count as they last did, and creators' data in inherited shards stops at four thirds of 35%. Before that, the tester's watches reached 173% of the bound on a host so busy that shards kept changing hands.
+
 ## Options that were argued and dropped
 
 - **A `Charge` on every buffer.** It is exact only for the buffers that someone has thought of, and that was the bug.

@@ -183,6 +183,8 @@ pub struct Census {
     /// What the shards hold that the map gives this node, and what all that it owns do.
     pub own: Held,
     pub whole: Held,
+    /// What its own shards that it does not serve now had when it last did. They will come back.
+    pub away_bytes: usize,
     /// The size of each buffer of each shard.
     pub buffers: Vec<usize>,
     /// It is 0 in a simulation.
@@ -221,7 +223,7 @@ impl NodeBounds {
     /// The rooms of the shards that the map gives this node, and of those that it has inherited.
     pub fn follow(
         &mut self,
-        Census { own, whole, buffers, heap_bytes, now }: Census,
+        Census { own, whole, away_bytes, buffers, heap_bytes, now }: Census,
         resources: &Resources,
     ) -> [NodeRoom; 2] {
         let [data, reserve, inherited] =
@@ -264,7 +266,7 @@ impl NodeBounds {
         let all = all.min((self.own.follow(own, with_avatars) + reserve).saturating_sub(own.all));
         let of_own = NodeRoom {
             // What one creator has in the reserve takes no room from other creators, nor from the avatars.
-            data: of_inherited.data.min((data + overdrawn).saturating_sub(own.lasting + self.overrun)),
+            data: of_inherited.data.min((data + overdrawn).saturating_sub(own.lasting + away_bytes + self.overrun)),
             operators_data: whole_data
                 .min(with_avatars.saturating_sub(own.operators + data.min(creators + self.overrun))),
             under_way: under_way.min(of_inherited.under_way),
@@ -272,7 +274,9 @@ impl NodeBounds {
             all,
             ..of_inherited.clone()
         };
-        [of_own, of_inherited]
+        // What creators add to inherited shards goes home with those, so it stops where three full heirs would.
+        let data = of_inherited.data.min((data / 3 * 4).saturating_sub(whole.lasting + away_bytes));
+        [of_own, NodeRoom { data, ..of_inherited }]
     }
 
     /// The lasting bytes of the shards that the map gives this node, with what they take uncounted.
@@ -317,8 +321,14 @@ mod tests {
     /// For a node of 1,000 MiB, whose shards count 100.
     fn room(bounds: &mut NodeBounds, heap_mib: usize, buffers: Vec<usize>, seconds: u64) -> NodeRoom {
         let own = Held { lasting: 100 * MIB, all: 100 * MIB, ..Held::default() };
-        let census =
-            Census { own, whole: own, buffers, heap_bytes: FIXED_HEAP_BYTES + heap_mib * MIB, now: seconds * SECOND };
+        let census = Census {
+            own,
+            whole: own,
+            away_bytes: 0,
+            buffers,
+            heap_bytes: FIXED_HEAP_BYTES + heap_mib * MIB,
+            now: seconds * SECOND,
+        };
         let [room, _] = bounds.follow(census, &Resources::of(1_000 << 20, 33 << 20));
         room
     }
@@ -337,6 +347,15 @@ mod tests {
         let bounds = &mut NodeBounds::default();
         let caches = [600, 666, 740].map(|heap| (room(bounds, heap, Vec::new(), 0), bounds.cache_bytes(16)).1);
         assert_eq!(caches, [16, 8, 4]);
+    }
+
+    #[test]
+    fn shards_that_are_away_or_inherited_give_creators_no_more_room() {
+        let held = |mib: usize| Held { lasting: mib * MIB, all: mib * MIB, ..Held::default() };
+        let (own, whole, buffers) = (held(200), held(300), Vec::new());
+        let census = Census { own, whole, away_bytes: 100 * MIB, buffers, heap_bytes: 0, now: 0 };
+        let rooms = NodeBounds::default().follow(census, &Resources::of(1_000 << 20, 33 << 20));
+        assert_eq!(rooms.map(|room| room.data / MIB), [50, 66]);
     }
 
     #[test]
