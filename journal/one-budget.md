@@ -53,3 +53,16 @@ Four nodes of a debug build took two rounds of 1,000 events for each kind. These
 | 6 | 512 MiB | Large watched objects, among others | Aborted with a slack of 25% and 64 MiB, and passed once with 20% and 16 MiB |
 | 7 | 512 MiB | Large watched objects | Still aborts in most runs ([bug 11111](bugs/11111-a-small-node-under-every-pressure-aborts.md)) |
 | 8 to 11 | 512 MiB | Various | Stopped after a minute for lack of time, with no abort so far |
+
+`harness local --seed 8824 --extras hoard,throng` still aborts nodes ([bug 11112](bugs/11112-backups-of-full-nodes-under-faults-abort-them.md)).
+
+## What the accounting costs
+
+These are `scripts/count` on a quick build, which has other fixes too, so they are upper bounds.
+
+| Workload | Instructions for a request | From its budget |
+|---|---|---|
+| `world` | 21,326 | 0.0% |
+| `city` | 164,946 | +3.8% |
+
+In `city`'s profile, the functions that count a node's memory take about 0.4% together. What was inlined, and the allocator's count, were not measured apart.

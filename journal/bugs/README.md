@@ -709,6 +709,7 @@ Up to 94 they are the bugs of 62b93f0, ranked within their kinds. Those from 100
 | [11109](11109-an-old-script-holds-the-core.md) | An old script held the core for a second at each load | Fixed |
 | [11110](11110-redeploys-fill-the-shards.md) | Redeploys filled shards with code that was no one's | Fixed |
 | [11111](11111-a-small-node-under-every-pressure-aborts.md) | A node under a `ulimit -d` of 512 MiB can still abort when every kind of load meets a failover | Open |
+| [11112](11112-backups-of-full-nodes-under-faults-abort-them.md) | Full nodes abort when backups meet faults | Open |
 | [10700](10700-a-paused-reach-keeps-an-old-offer.md) | A handler with a reach kept an offer or a time from before an earlier handler | Fixed |
 | [10701](10701-a-reach-chases-a-changing-price.md) | A trade after a write waits while the field in its terms keeps changing | Fixed |
 | [10702](10702-a-short-pot-ends-a-paid-handler.md) | Trades that lacked items together ended their handler | Fixed |
