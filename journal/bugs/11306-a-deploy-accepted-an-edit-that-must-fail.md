@@ -12,4 +12,4 @@
 
 **Tests.** `tests/engine/stale_edits.rs`, in `script`.
 
-**Cost.** Every deploy is now parsed and walked. The walk does not know that two `if`s exclude each other, so it can refuse a script that never fails. Fetching the table again always mends that.
+**Cost.** Every deploy is now parsed and walked. It refused right scripts at first, which is [bug 11507](11507-a-deploy-refused-right-edits.md).

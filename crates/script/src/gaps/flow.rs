@@ -53,9 +53,11 @@ pub struct Flow<'t> {
     pub is_dead: bool,
     /// On some path.
     pub has_traded_or_waited: bool,
-    /// Likewise. An effect here is a trade, a write or a call.
+    /// On every path, as are the next two. An effect here is a trade, a write or a call.
     pub has_had_effect: bool,
     pub has_traded_in_turn: bool,
+    /// A gap has followed the reads before this one.
+    pub first_read_since_gap: ReadId,
     /// The variables that have been assigned since they were declared.
     pub assigned: BTreeMap<Cell, Value<'t>>,
     /// The reads on any path, each with the gap that has followed it.
@@ -102,8 +104,9 @@ impl<'t> Flow<'t> {
             return;
         }
         self.has_traded_or_waited |= other.has_traded_or_waited;
-        self.has_had_effect |= other.has_had_effect;
-        self.has_traded_in_turn |= other.has_traded_in_turn;
+        self.has_had_effect &= other.has_had_effect;
+        self.has_traded_in_turn &= other.has_traded_in_turn;
+        self.first_read_since_gap = self.first_read_since_gap.min(other.first_read_since_gap);
         for (cell, value) in &mut self.assigned {
             value.absorb(other.assigned.remove(cell).unwrap_or_else(|| variables[*cell].value.clone()));
         }
@@ -212,6 +215,7 @@ impl<'t> Flow<'t> {
 
     pub fn pass(&mut self, gap: Gap) {
         (self.has_traded_or_waited, self.has_traded_in_turn) = (true, false);
+        self.first_read_since_gap = self.reads.last_key_value().map_or(0, |((read, _), _)| read + 1);
         if gap.kind != GapKind::BetweenBranches {
             self.used.clear();
         }

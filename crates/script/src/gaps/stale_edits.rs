@@ -5,7 +5,7 @@
 //! | The state | In any later turn, unless that turn has fetched its field again | `Waits::Turns` |
 //! | A store | After a gap, if a rival has changed its key. Another run of the same handler is such a rival. | `Waits::Open` |
 //!
-//! These walks are apart from the others, since a stored script is not barred for such an edit.
+//! Only a wait on every path counts, since the walk cannot tell which paths exclude each other. These walks are apart from the others, since a stored script is not barred for such an edit.
 
 use super::flow::Gap;
 use super::values::{Line, Place, ReadId, Referent, TableId, Value};
@@ -67,8 +67,11 @@ impl<'t> Walk<'t> {
         let (held, fetch) = (self.reads[read].place.clone(), edits.fetches.get(&read).copied().unwrap_or(read));
         // What it has taken out of its place is its own.
         let replaces = |place: &Place<'t>| place.0.len() <= held.0.len() && place.may_meet(&held);
-        let last = edits.replacements.iter().rfind(|(reads, place, _)| *reads > fetch && replaces(place));
-        if last.is_some_and(|(.., is_own)| !is_own) || self.flow.is_dead {
+        let last = edits
+            .replacements
+            .iter()
+            .rfind(|(reads, place, _)| (*reads > fetch || place.0.len() < held.0.len()) && replaces(place));
+        if last.is_some_and(|(.., is_own)| !is_own) || self.flow.is_dead || fetch >= self.flow.first_read_since_gap {
             return;
         }
         let (cost, is_branch_new) = (edits.replacements.len() + self.reads.len(), edits.is_branch_new);
@@ -91,7 +94,7 @@ impl<'t> Walk<'t> {
         })
     }
 
-    /// Whether this call of `world` may end a turn. A turn's first trade only pauses it, and so do reads before an effect.
+    /// Whether this call of `world` is sure to end a turn. A turn's first trade only pauses it, and so do reads before an effect.
     pub fn may_end_turn(&self, call: &str) -> bool {
         if call == "trade" { self.flow.has_traded_in_turn } else { self.flow.has_had_effect }
     }

@@ -60,3 +60,26 @@ fn an_edit_of_a_kept_table_of_the_state_is_refused_in_a_later_turn() {
     let branch = format!("function() lot.is_asked = true; {CALL} end,");
     assert!(refused(&[LOT, "world.all({", &branch, &branch, "})"]).is_empty());
 }
+
+/// Bug 11507.
+#[test]
+fn an_edit_passes_if_it_need_not_fail() {
+    let (ask, pay_if) =
+        (format!("if not lot then lot = {CALL} end"), |how| format!("if event.args == '{how}' then {PAY} end"));
+    let drain = [
+        "local jobs = self.state.jobs",
+        "self.state.jobs = {}",
+        "for _, job in jobs do",
+        CALL,
+        "job.done = true",
+        "end",
+    ];
+    for statements in [
+        &[LOT, &ask, "lot.buyer = 1"][..],
+        &[LOT, &pay_if("coins"), &pay_if("gems"), "lot.buyer = 1"],
+        &["for _, lot in self.state.lots do", "if lot.id == event.args then", PAY, "lot.buyer = 1", "end", "end"],
+        &drain,
+    ] {
+        assert_eq!(refused(statements), [""; 0], "{statements:?}");
+    }
+}
