@@ -1,6 +1,6 @@
 # Bug 11001: a send passed the handler that had caused it, and was overwritten
 
-**Fixed.** Versions 0.3.0 and 0.4.0 have it. A tester found it on real nodes.
+**Partly fixed.** Versions 0.3.0 and 0.4.0 have it. A tester found it on real nodes.
 
 **How it showed.** A handler called a kitchen, made two writes, and set `status = "cooking"`. The kitchen sent `ready` back meanwhile. All of ten shops ended as `cooking`.
 
@@ -11,7 +11,12 @@ Such work still passes once a tracer finds it in a deadlock. A second tester sho
 
 A first form of the fix missed a leaf's send, which could still come before its caller's `+=`. Such work now waits for the counts of the sharers that were there when it came.
 
-The same tester had a client's handler poll in a loop of sleeps, and call back. So a letter after a sleep or a lock does not pass either.
+**What is left.** Two forms still lose the update in silence, as in 0.4.0, and each has a marked test.
+
+- A handler that a client began earlier wakes, sees the waiting handler's write, and calls back. The sleep may be its callee's.
+- A letter passes in a deadlock, and the handler then sets an entry inside a field. That fetches the field, so the guard takes it for read.
+
+**Tried and undone.** Letters after a sleep or a lock did not pass either. That missed a callee's sleep. It also timed out unrelated sleepers' writes behind holders, and gave paid handlers `conflict` in new deadlocks.
 
 **Rejected.** Stopping only sends misses a send's call. Stopping all scripts' letters makes a quick call wait behind any slow holder.
 

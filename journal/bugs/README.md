@@ -714,7 +714,7 @@ Up to 94 they are the bugs of 62b93f0, ranked within their kinds. Those from 100
 | [10701](10701-a-reach-chases-a-changing-price.md) | A trade after a write waits while the field in its terms keeps changing | Fixed |
 | [10702](10702-a-short-pot-ends-a-paid-handler.md) | Trades that lacked items together ended their handler | Fixed |
 | [11000](11000-a-wrong-walk-ends-a-paid-handler.md) | Ordinary Luau ended with `conflict` after it had paid | Fixed |
-| [11001](11001-a-send-passes-its-own-cause.md) | A send passed the handler that had caused it, and was overwritten | Fixed |
+| [11001](11001-a-send-passes-its-own-cause.md) | A send passed the handler that had caused it, and was overwritten | Partly fixed |
 | [11002](11002-a-look-at-a-sum-sees-half-a-handler.md) | A look at a sum saw half of a later handler | Fixed |
 | [11003](11003-timers-fire-against-their-handlers-order.md) | Timers fired against their handlers' order | Fixed |
 | [11004](11004-an-offer-passes-a-paused-turn.md) | A bid passed a turn that had found no bid | Fixed |

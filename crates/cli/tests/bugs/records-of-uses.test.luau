@@ -1,5 +1,7 @@
 -- What handlers really use decides their order. ../two_ways compares many more handlers with their runs one at a time.
 
+local known_bug = require("./known_bug")
+
 local function open(handlers: string, state: any?, items: any?)
     sim.deploy("hall", `local m, rows = \{}, world.store("rows")\nlocal function pay(id) world.write(id, \{ add = \{ n = 1 } }) end\n{handlers}\nreturn m`)
     sim.spawn("hall:it", { script = "hall", state = state, items = items })
@@ -275,7 +277,7 @@ test("a paid timer's write waits out a long holder, and does not time out", func
     expect(sim.get("town:tenant").state.paid_up, true)
 end)
 
-test("a handler that wakes, sees a waiting handler's write and calls back, comes after that handler", function()
+test("a handler that wakes, sees a waiting handler's write and calls back, comes after that handler", known_bug(11001, "is overwritten", function()
     open([[function m.ready(self) self.state.status = "ready" end
         function m.order(self) world.write("town:kitchen", { set = { order = self.id } }); pay("slow:books"); self.state.status = "cooking" end]])
     sim.deploy("kitchen", [[return { shift = function(self)
@@ -287,5 +289,17 @@ test("a handler that wakes, sees a waiting handler's write and calls back, comes
     sim.advance(50)
     sim.send("hall:it", "order")
     sim.wait(shift)
-    expect(state().status, "ready")
-end)
+    assert(state().status == "ready", "the update is overwritten")
+end))
+
+test("nor is an entry inside a field undone in silence, after a letter has passed its cause in a deadlock", known_bug(11001, "is overwritten", function()
+    open([[function m.ready(self) self.state.orders.mine = "ready" end
+        function m.order(self)
+            world.call("town:kitchen", "take"); pay("slow:books"); world.call("town:kitchen", "stock")
+            self.state.orders.mine = "cooking"
+        end]], { orders = { other = "ready" } })
+    sim.deploy("kitchen", string.format(KITCHEN, 'world.call("hall:it", "ready")'))
+    sim.spawn("town:kitchen", { script = "kitchen", state = { flour = 9 } })
+    pcall(sim.send, "hall:it", "order")
+    assert(state().orders.mine == "ready", "the update is overwritten")
+end))

@@ -22,7 +22,7 @@ const OBJECT_BITS: u64 = (1 << 16) - 1;
 /// Among a call's causes, says that a start waits for it. No real one has this token either.
 const FOR_START: (u64, u32) = (limits::COUNT_END, u32::MAX);
 
-/// Among a letter's causes, says that a timer, a send, a watch, a start or the end of a sleep has led to it, and not only a client.
+/// Among a letter's causes, says that a timer, a send, a watch or a start has begun its chain, and no client.
 const UNASKED: (u64, u32) = (limits::COUNT_END, u32::MAX - 1);
 
 /// Any waiting handler may have caused such a letter, so the letter cannot count as earlier than one.
@@ -59,11 +59,8 @@ impl Turn {
         });
         let own = own.into_iter().chain(mark.filter(|_| is_event).map(Mark::as_cause));
         let above = callers.iter().flat_map(|it| &it.claims).copied().filter(|cause| Mark::of_cause(*cause).is_none());
-        // A handler that has slept may have waited for just what another has since done.
-        let is_first_unasked =
-            (self.start.origin.is_none() || self.recall.has_rested) && !is_unasked(callers.as_deref());
-        let mut claims = Vec::from_iter(self.start.is_init.then_some(FOR_START).into_iter().chain(above));
-        claims.extend(is_first_unasked.then_some(UNASKED).into_iter().chain(own));
+        let flags = [self.start.is_init.then_some(FOR_START), self.start.origin.is_none().then_some(UNASKED)];
+        let claims: Vec<_> = flags.into_iter().flatten().chain(above).chain(own).collect();
         (!claims.is_empty()).then(|| Arc::new(Callers { claims, timeout_ms: 0 }))
     }
 
