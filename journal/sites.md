@@ -64,6 +64,6 @@ The first roll's syncs shifted the founding by a few milliseconds, and two stori
 
 **Three first processes of four are a quorum,** and need no one else. To their twins and the fourth member, three machines have rebooted, and that must serve. Each first folder is an old disk, so this is the promises' case of three bad disks.
 
-**Two first processes can answer a lookup of a script,** which takes two members of four. To them, the other two have died. An asker that reaches both of them, and neither of the others, gets the code that they last had. No change is lost. A first use [now takes three](bugs/11608-two-twins-run-old-code.md).
+**Two first processes can answer a lookup of a script,** which takes two members of four. To them, the other two have died. An asker that reaches both of them, and neither of the others, gets the code that they last had. No change is lost. That is [bug 11608](bugs/11608-two-twins-run-old-code.md).
 
 One case is covered only by timing, and was only reasoned. The first two have split a child off, and the third member has no copy of it, so no roll of it either. A child with no owner sends it a first copy after 2 s. By then the parent's roll has told the first two, unless the third has left the parent.

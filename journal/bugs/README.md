@@ -507,7 +507,7 @@ Up to 94 they are the bugs of 62b93f0, ranked within their kinds. Those from 100
 | [4000](4000-a-deposed-owner-ends-a-lapse.md) | An owner that was deposed unawares ended a lapse, and writes were lost | Fixed |
 | [4001](4001-a-doubted-map-stops-a-child.md) | A pause or cut during a split left the child with no owner | Fixed |
 | [4002](4002-a-pause-beside-a-rebuild.md) | Among five, an owner's pause beside a rebuild stopped its shard | Fixed |
-| [4003](4003-a-woken-process-denies-a-deploy.md) | A process that woke after its twin vouched for old scripts | Fixed |
+| [4003](4003-a-woken-process-denies-a-deploy.md) | A process that woke after its twin vouched for old scripts | Partly fixed |
 | [4004](4004-late-word-of-a-twin.md) | A process heard of its twin long after it had caught up, and a shard waited | Fixed |
 | [4005](4005-a-missed-split-is-no-proof.md) | Members that had missed a split had no proof in the child | Partly fixed |
 | [5000](5000-a-voter-lapses-with-no-gap.md) | A new owner missed its voter's lapse, and writes were lost | Fixed |
@@ -730,7 +730,7 @@ Up to 94 they are the bugs of 62b93f0, ranked within their kinds. Those from 100
 | [11605](11605-a-move-or-a-twin-hides-a-revocation.md) | A revocation was answered while a shard served beyond a cut, during a move or beside a twin | Fixed |
 | [11606](11606-a-node-runs-under-anothers-id.md) | A node ran under another's id | Fixed |
 | [11607](11607-status-calls-a-stopped-world-healthy.md) | `status` called a stopped world healthy, and a live node down | Fixed |
-| [11608](11608-two-twins-run-old-code.md) | A first use ran old code after an acknowledged deploy, beside two twins | Fixed for first uses |
+| [11608](11608-two-twins-run-old-code.md) | A first use ran old code after an acknowledged deploy, beside two twins | Open |
 | [11609](11609-a-start-keeps-out-the-write-that-it-waits-for.md) | A start kept out the write that it was waiting for | Fixed |
 | [11610](11610-a-renewal-drops-names-or-nodes.md) | A renewal ignored new names, and its advice put back drained founders | Fixed |
 | [11611](11611-old-founders-take-a-revoked-token.md) | All four drained founders, started on old images, take a revoked token | No cure is known inside the nodes |

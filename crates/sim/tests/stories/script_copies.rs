@@ -320,20 +320,71 @@ fn a_process_that_wakes_after_its_twin_vouches_for_no_old_copy() {
     }
 }
 
-/// The two that are left cannot know that they have no twins, beside which the others take deploys.
 #[test]
-fn two_of_a_homes_four_members_serve_no_first_use() {
-    let mut cluster = world_of(Setup::new(9, 1));
+fn a_first_use_is_served_with_two_of_its_homes_members_dead_though_a_survivor_was_paused_or_cut_off() {
+    let first_use = |has_generation_counter: bool, interrupt: fn(&mut Cluster, NodeId)| {
+        let mut cluster = world_of(Setup { has_generation_counter, ..Setup::new(9, 1) });
+        let (name, id) = deployed(&mut cluster);
+        let members = cluster.map().shard_of(&id).members.clone();
+        let is_apart = |shard: &&ShardInfo| members[..3].iter().all(|member| !shard.members.contains(member));
+        let asker = cluster.map().shards.iter().rfind(is_apart).unwrap().members[0];
+        let (user, neighbour) = (cluster.id_on(asker, "first"), cluster.object_on(asker, "neighbour", &[]));
+        members[..2].iter().for_each(|member| cluster.crash(*member, Crash::Kill));
+        cluster.run_for(1_500 * MS);
+        interrupt(&mut cluster, members[2]);
+        cluster.run_for(6 * SECOND);
+        cluster.set_n(&neighbour, 1);
+        let made = cluster.create(&user, Some(&name), json!({}), &[]);
+        made.and_then(|_| cluster.event(&user, "which", json!(null))).map_err(|error| error.code)
+    };
+    let pause = |cluster: &mut Cluster, node| cluster.pause(node, 1_300 * MS);
+    let cut_off = |cluster: &mut Cluster, node| {
+        let others = Vec::from_iter(cluster.nodes().into_iter().filter(|other| *other != node));
+        cluster.network.cut(&[node], &others);
+        cluster.run_for(1_300 * MS);
+        cluster.network.heal();
+    };
+    assert_eq!(first_use(false, |_, _| {}), Ok(json!(1)));
+    assert_eq!(first_use(false, cut_off), Ok(json!(1)));
+    assert_eq!(first_use(true, pause), Ok(json!(1)));
+    let got = first_use(false, pause);
+    lanternfall_known_bug::known_bug(4003, "it is refused", || {
+        assert_ne!(got, Err(Code::Refused), "it is refused");
+        assert_eq!(got, Ok(json!(1)));
+    });
+}
+
+#[test]
+fn two_processes_whose_twins_have_taken_a_deploy_vouch_for_no_old_copy() {
+    let mut cluster = world_of(Setup { has_generation_counter: true, ..Setup::new(9, 1) });
     let (name, id) = deployed(&mut cluster);
     let members = cluster.map().shard_of(&id).members.clone();
-    let is_apart = |shard: &&ShardInfo| members[..3].iter().all(|member| !shard.members.contains(member));
+    let is_apart = |shard: &&ShardInfo| members.iter().all(|member| !shard.members.contains(member));
     let user = cluster.id_in(cluster.map().shards.iter().rfind(is_apart).unwrap().id, "first");
-    members[..2].iter().for_each(|member| cluster.crash(*member, Crash::Kill));
+    let (aware, doubled) = members.split_at(2);
+    // The asker is beyond a cut, and hears of no new reign.
+    cluster.intercept(|packet| match packet.peer_message() {
+        Some(PeerMessage::TookOver { .. } | PeerMessage::Owner { .. }) => Fate::Drop,
+        _ => Fate::Pass,
+    });
+    cluster.with_twin(doubled[0], |cluster| {
+        cluster.with_twin(doubled[1], |cluster| {
+            cluster.run_for(5 * SECOND);
+            cluster.deploy(&name, &edition(2)).unwrap();
+            aware.iter().for_each(|node| cluster.crash(*node, Crash::Kill));
+            // Any other node that has met a twin would tell its first process.
+            cluster.intercept({
+                let doubled = Vec::from_iter(doubled.iter().map(|node| Address::Node(*node)));
+                move |packet| match packet.peer_message() {
+                    Some(PeerMessage::Log(_)) if doubled.contains(&packet.to) => Fate::Drop,
+                    _ => Fate::Pass,
+                }
+            });
+        });
+    });
     cluster.run_for(2 * SECOND);
-    let refusal = cluster.create(&user, Some(&name), json!({}), &[]).unwrap_err();
-    assert!(matches!(refusal.code, Code::Refused | Code::Timeout), "{refusal}");
-    cluster.start(members[0]);
-    cluster.run_for(3 * SECOND);
-    cluster.create(&user, Some(&name), json!({}), &[]).unwrap();
-    assert_eq!(cluster.event(&user, "which", json!(null)), Ok(json!(1)));
+    let made = cluster.create(&user, Some(&name), json!({}), &[]);
+    let got = made.and_then(|_| cluster.event(&user, "which", json!(null)));
+    let is_right = !got.as_ref().is_ok_and(|edition| *edition == 1);
+    lanternfall_known_bug::known_bug(11608, "it runs old code", || assert!(is_right, "it runs old code"));
 }

@@ -331,3 +331,36 @@ fn a_shard_runs_and_makes_objects_of_a_script_that_it_has_used_while_its_home_ha
     cluster.create(&new, Some(&name), json!({}), &[]).unwrap();
     assert_eq!(cluster.event(&new, "which", json!(null)), Ok(json!(1)));
 }
+
+#[test]
+fn followers_serve_a_script_while_its_home_has_lost_its_quorum() {
+    let mut cluster = world_of(Setup::new(9, 1));
+    let name = kept_on(&cluster, 3, OPERATOR, 1).remove(0);
+    cluster.deploy(&name, &edition(1)).unwrap();
+    let members = cluster.map().shard_of(&script_object_id(OPERATOR, &name)).members.clone();
+    let is_apart = |shard: &&ShardInfo| !shard.members.contains(&members[0]) && !shard.members.contains(&members[1]);
+    let shard = cluster.map().shards.iter().find(is_apart).unwrap().id;
+    members[..2].iter().for_each(|node| cluster.pause(*node, 20 * SECOND));
+    for id in ["early", "late"] {
+        let made = cluster.create(&cluster.id_in(shard, id), Some(&name), json!({}), &[]);
+        assert!(made.is_ok(), "the {id} one waited for the script's home");
+        cluster.run_for(15 * SECOND);
+    }
+}
+
+#[test]
+fn any_two_members_of_a_scripts_home_serve_its_first_use() {
+    for down in [[0, 1], [1, 2], [2, 3]] {
+        let mut cluster = world_of(Setup::new(12, 1));
+        let (map, id) = (cluster.map().clone(), cluster.id_on(1, "bed"));
+        let home_of = |name: &String| map.shard_of(&script_object_id(OPERATOR, name)).members.clone();
+        let is_apart = |name: &String| home_of(name).iter().all(|node| !map.shard_of(&id).members.contains(node));
+        let name = (0..).map(|number| format!("flower{number}")).find(is_apart).unwrap();
+        cluster.run_for(SECOND);
+        (1..=2).for_each(|number| _ = cluster.deploy(&name, &edition(number)).unwrap());
+        down.into_iter().for_each(|at| cluster.crash(home_of(&name)[at], Crash::PowerLoss));
+        cluster.run_for(2 * SECOND);
+        cluster.create(&id, Some(&name), json!({}), &[]).unwrap();
+        assert_eq!(cluster.event(&id, "which", json!(null)), Ok(json!(2)), "without members {down:?}");
+    }
+}

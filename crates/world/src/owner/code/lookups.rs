@@ -173,10 +173,7 @@ impl Lookups {
 
 impl Lookup {
     /// The newest copy that the members have, once enough have spoken for the home's latest reign and one membership.
-    ///
-    /// Two of four meet every quorum, but both may have twins that they know nothing of. So a first use needs a quorum, which has a
-    /// witness. A shard that has code runs it until it hears of newer anyway, and must go on making objects while the home is down.
-    fn copy_of(&self, id: &Name, is_first_use: bool, cx: &Context) -> Option<Option<&ScriptCopy>> {
+    fn copy_of(&self, id: &Name, cx: &Context) -> Option<Option<&ScriptCopy>> {
         let shard = cx.link.routes.shard_of(id);
         let route = cx.link.routes.route(shard);
         let said = self
@@ -189,9 +186,8 @@ impl Lookup {
         let is_current = |it: &&Word| it.source.reign >= route.reign && !it.attendance.iter().any(is_replaced);
         let current = Vec::from_iter(said.clone().filter(is_current));
         let first = current.first()?.source;
-        let is_enough = (current.len() >= QUORUM || !is_first_use)
-            && current.len() + QUORUM > first.voters
-            && current.iter().all(|it| it.source.membership == first.membership);
+        let is_enough =
+            current.len() + QUORUM > first.voters && current.iter().all(|it| it.source.membership == first.membership);
         is_enough.then(|| current.into_iter().flat_map(|it| &it.copy).max_by_key(|copy| copy.version))
     }
 
@@ -294,7 +290,7 @@ impl Owner {
                 None => None,
             };
             let held = bound.filter(|code| code.rank.0 == is_own).map(|code| code.rank.1);
-            match lookup.copy_of(&id, bound.is_none(), cx) {
+            match lookup.copy_of(&id, cx) {
                 Some(Some(copy)) if Some(copy.version) <= held => return is_known.then_some(Found::AtHome),
                 Some(Some(ScriptCopy { version, code })) => match self.copied_code(number, lookup, code, asks, cx) {
                     Some(whole) if !counts(self, *version, !is_deleted(&whole)) => continue,
