@@ -769,3 +769,12 @@ Up to 94 they are the bugs of 62b93f0, ranked within their kinds. Those from 100
 | [11310](11310-a-suspension-denied-a-call-back.md) | A suspension denied a call back to a paid handler | Fixed |
 | [11311](11311-a-revert-ended-paid-callers.md) | A revert ended the paid callers of the object that it had closed | Fixed |
 | [11312](11312-slow-trades-timed-out-a-paid-count.md) | A stream of slow trades timed out a paid count | Fixed |
+| [11500](11500-a-command-changes-a-newer-object.md) | `revert` and `evict` changed a newer object of the same id | Fixed |
+| [11501](11501-revert-over-an-unfinished-start.md) | `revert` succeeded over an unfinished `_init` or `_upgrade` | Fixed |
+| [11502](11502-a-left-object-is-half-reverted.md) | `revert` said "left" of an object that it had half rewritten | Fixed |
+| [11503](11503-commands-succeed-without-their-work.md) | `evict` and `export` succeeded without having done their work | Fixed |
+| [11504](11504-a-feeds-first-run-forgets-where-it-began.md) | A feed's first run forgot where it had begun | Fixed |
+| [11505](11505-a-restore-fails-a-handlers-if-version.md) | A restore fails a suspended handler's `if_version` | Open |
+| [11506](11506-a-large-script-no-longer-deployed.md) | A large script no longer deployed | Fixed |
+| [11507](11507-a-deploy-refused-right-edits.md) | A deploy refused right edits | Fixed, but for one shape |
+| [11508](11508-a-timers-call-times-out-behind-a-holder.md) | A timer's call times out behind a holder that it does not clash with | Open |

@@ -303,3 +303,23 @@ test("nor is an entry inside a field undone in silence, after a letter has passe
     pcall(sim.send, "hall:it", "order")
     assert(state().orders.mine == "ready", "the update is overwritten")
 end))
+
+test("a timer's call does not time out behind a holder that it does not clash with", known_bug(11508, "timed out", function()
+    open([[function m.ride() world.sleep(4000, { hold = true }) end
+        function m.price() return 5 end]])
+    sim.deploy("asker", [[return {
+        arm = function() world.after(10, "_ask") end,
+        _ask = function(self)
+            local ok, price = pcall(world.call, "hall:it", "price")
+            self.state.got = if ok then price else price.code
+        end,
+    }]])
+    sim.spawn("town:asker", { script = "asker" })
+    local ride = sim.start("hall:it", "ride")
+    sim.advance(100)
+    sim.send("town:asker", "arm")
+    sim.wait(ride)
+    sim.advance(1000)
+    local got = sim.get("town:asker").state.got
+    assert(got == 5, if got == "timeout" then "the call timed out" else `it got {got}`)
+end))

@@ -164,7 +164,12 @@ fn a_batch_that_left_before_a_split_undoes_no_write_from_after_it() {
         assert_eq!(it.cluster.wait_for_result(first).unwrap(), false);
         let late = it.cluster.take_held();
         it.cluster.steer(|message| if matches!(message, PeerMessage::Letters(_)) { Fate::Drop } else { Fate::Pass });
-        it.cluster.call(MAP_OBJECT, Op::Admin(Box::new(Admin::Isolate(slot_of(&it.tellers[0]))))).unwrap();
+        // The director passes over that request while it makes a plan, so the command asks again too.
+        let has_split = (0..30).any(|_| {
+            it.cluster.call(MAP_OBJECT, Op::Admin(Box::new(Admin::Isolate(slot_of(&it.tellers[0]))))).unwrap();
+            it.cluster.poll_until(SECOND, |it| it.map().shards.len() == 6)
+        });
+        assert!(has_split);
         assert!(it.cluster.poll_until(30 * SECOND, |it| it.map().shards.len() == 6 && it.is_ready()));
         it.cluster.stop_intercepting();
         let second = it.begin(teller, "try", json!({ "to": it.lamps[0], "n": 2, "ms": 2_000 }));
