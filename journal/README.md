@@ -11,6 +11,7 @@ One page for each design decision: the problem, the options with their numbers, 
 - [Shortages and clocks](shortages-and-clocks.md): no shared limit or queue ends a paid handler
 - [Folders in a format that is no longer written](earlier-formats.md), and [format 10](format-10.md)
 - [Mending an object whole](mending-whole.md), and only the one that was read
+- [What the fixes of 0.5.0 cost](cost-of-0.5.0.md)
 - [A quicker first run, and quicker tests](quick-loop.md)
 - [The owner's rooms](rooms.md): why calls pointed up, and why it is still large
 - [Trades](trade-protocol.md): two-phase commit with reserved quantities

@@ -176,7 +176,14 @@ fn no_one_sees_a_change_that_a_frozen_shards_capture_will_lack() {
 
 #[test]
 fn a_node_that_stalls_whenever_it_is_to_freeze_is_backed_up_and_holds_up_no_other() {
-    let mut cluster = market(1);
+    // About one seed in thirteen draws delays that take a write past 15 ms. None may come near the stall.
+    let mut longest = Vec::from_iter((1..=12).map(longest_write_beside_a_stalling_node));
+    longest.sort_unstable();
+    assert!(longest[9] < 15 && longest[11] < 25, "{longest:?}");
+}
+
+fn longest_write_beside_a_stalling_node(seed: u64) -> u64 {
+    let mut cluster = market(seed);
     let (from, to) = (cluster.id_on(1, "from"), cluster.id_on(2, "to"));
     cluster.create(&to, None, json!({}), &[]).unwrap();
     let pump = "return { pump = function(self, event)
@@ -200,7 +207,7 @@ fn a_node_that_stalls_whenever_it_is_to_freeze_is_backed_up_and_holds_up_no_othe
     cluster.run_for(50 * MS);
     let state = cluster.get(&from).unwrap().state.to_json();
     assert!(stalls > 1 && state["writes"].as_u64() > Some(20), "{stalls} stalls, {state}");
-    assert!(state["longest"].as_f64().unwrap() < 15.0, "{state}");
+    state["longest"].as_u64().unwrap()
 }
 
 fn purses_in(cluster: &mut Cluster, cut: &Cut) -> Vec<u64> {
