@@ -151,7 +151,7 @@ One page for each design decision: the problem, the options with their numbers, 
 - [Against 0.3.0](against-0.3.0.md): what the arena, sales and the new watches gain on a quiet machine, and the city
 - [The first fleets of 0.4.0](first-fleets.md), and where their time goes
 - [What the fixes since 0.2.0 cost](cost-of-the-fixes.md)
-- [Changed tests](changed-tests.md), each with an independent verdict
+- [Changed tests](changed-tests.md), each with an independent verdict, and [those of 0.5.0](changed-tests-of-0.5.0.md)
 - [What 62b93f0 promised](promises.md), and [where the manual then promised less](weaker-promises.md)
 - What the manual once admitted about [backups](admitted-backups.md), [disks](admitted-disks.md), [memory](admitted-memory.md) and [scripts](admitted-scripts.md)
 - [The wrong answers of the inline trial](inline-wrong-answers.md)

@@ -184,6 +184,9 @@ fn a_world_whose_every_disk_is_destroyed_comes_back_from_its_archive_as_of_any_o
     }
     // The archiver may have been behind in that shard when the site was lost.
     let output = try_audit(dir.path(), &["--object", "city:bank"]);
-    assert!(output.status.success() || String::from_utf8_lossy(&output.stderr).contains("ends at"), "{output:?}");
+    let told = String::from_utf8_lossy(&output.stderr);
+    let causes = told.split_once("rows may be missing: the history of slots").map(|it| it.1);
+    let is_only_behind = causes.is_some_and(|it| it.contains("ends at") && !it.contains("; "));
+    assert!(output.status.success() || is_only_behind, "{output:?}");
     assert!(json_lines(&output).len() > 10);
 }

@@ -584,6 +584,115 @@ fn a_fast_clock_beyond_a_link_that_is_cut_one_way_sets_no_one_back() {
 }
 
 #[test]
+fn two_woken_processes_do_not_vouch_for_each_other() {
+    let mut sim = cluster(4);
+    sim.part(&[3]);
+    let stalled = [1, 2].map(|id| {
+        let stalled = sim.start_twin(id);
+        sim.run_for(2 * SECOND);
+        stalled
+    });
+    [0, 1, 2].into_iter().for_each(|id| sim.kill(id));
+    sim.run_for(10 * MS);
+    sim.cuts.clear();
+    stalled.into_iter().for_each(|stalled| sim.wake(stalled));
+    sim.run_for(5 * SECOND);
+    assert_eq!(sim.owner(0), None);
+    sim.start(0);
+    sim.settle();
+}
+
+#[test]
+fn votes_that_have_waited_while_a_twin_ran_renew_no_proof() {
+    let mut sim = Sim::settled(1, Setup { round_trip: 10 * MS, ..Setup::default() });
+    sim.is_founded = true;
+    sim.run_for(SECOND);
+    let (term, old) = (sim.status(0)[0].term, sim.node(2).disk.clone());
+    sim.part(&[0]);
+    sim.wait(SECOND, MS / 4, |sim| sim.status(2)[0].term > term);
+    sim.node(1).paused_until = sim.now + SECOND;
+    sim.run_for(20 * MS);
+    let stalled = sim.start_twin(1);
+    sim.cuts.retain(|link| ![(0, 4), (4, 0)].contains(link));
+    for _ in 0..15 {
+        sim.process(0).log.ask_if_removed(0, &[4]);
+        sim.run_for(200 * MS);
+    }
+    (1..4).for_each(|id| sim.kill(id));
+    sim.run_for(20 * MS);
+    sim.cuts.clear();
+    sim.wake(stalled);
+    sim.replace_disk(2, old);
+    sim.run_for(5 * SECOND);
+    assert_eq!(sim.owner(0), None);
+}
+
+/// The owner's patience keeps it in office. Its voter either returns to it, or has to elect it again with a restarted one.
+#[test]
+fn a_twin_saves_nothing_beside_an_owner_that_is_cut_off_and_patient() {
+    for is_patient_to_the_end in [true, false] {
+        let mut sim = cluster(4);
+        let old = sim.node(2).disk.clone();
+        sim.part(&[0]);
+        sim.cuts.retain(|link| ![(0, 4), (4, 0)].contains(link));
+        let pass = |sim: &mut Sim, tenths| {
+            for _ in 0..tenths {
+                sim.process(0).log.ask_if_removed(0, &[4]);
+                sim.process(0).log.note_lateness(SECOND);
+                sim.run_for(100 * MS);
+            }
+        };
+        let (before, stalled) = (sim.histories[&0].acknowledged, sim.start_twin(1));
+        pass(&mut sim, 22);
+        assert_eq!(sim.histories[&0].acknowledged, before, "a twin has served beside an absent member");
+        (1..4).for_each(|id| sim.kill(id));
+        sim.run_for(10 * MS);
+        sim.cuts.clear();
+        sim.wake(stalled);
+        pass(&mut sim, 3);
+        if !is_patient_to_the_end {
+            sim.run_for(4 * SECOND);
+        }
+        sim.replace_disk(2, old);
+        sim.run_for(5 * SECOND);
+        sim.start_all();
+        sim.settle();
+    }
+}
+
+/// The links of node 2 hold up what they carry, so the new owner sees no gap in its messages.
+#[test]
+fn a_twin_saves_nothing_beside_a_voter_that_has_heard_no_one_since_its_vote() {
+    let mut sim = cluster(4);
+    let term = sim.status(0)[0].term;
+    sim.part(&[0]);
+    sim.wait(SECOND, MS / 4, |sim| sim.status(3)[0].term > term);
+    let heals_at = sim.now + 2800 * MS;
+    sim.stalls.insert((1, 2), heals_at);
+    sim.cuts.insert((1, 3));
+    sim.wait(SECOND, MS / 4, |sim| sim.status(1)[0].leader == Some(1));
+    sim.stalls.insert((2, 1), heals_at);
+    sim.cuts.clear();
+    [0, 3].into_iter().for_each(|id| sim.cut_both_ways(1, id));
+    let (before, old) = (sim.histories[&0].acknowledged, sim.node(3).disk.clone());
+    let mut first = sim.start_twin(2);
+    while sim.now + 100 * MS < heals_at {
+        sim.process(1).log.ask_if_removed(0, &[4]);
+        sim.process(1).log.note_lateness(2 * SECOND);
+        first = sim.run_both(first, 1, 80 * MS);
+    }
+    assert_eq!(sim.histories[&0].acknowledged, before, "a twin has served beside an absent member");
+    [0, 2, 3].into_iter().for_each(|id| sim.kill(id));
+    sim.run_for(10 * MS);
+    sim.cuts.clear();
+    sim.wake(first);
+    sim.replace_disk(3, old);
+    sim.run_for(5 * SECOND);
+    sim.start_all();
+    sim.settle();
+}
+
+#[test]
 fn a_voter_is_a_witness_although_the_election_has_waited_long_for_a_restarted_members_disk() {
     let mut sim = cluster(4);
     [2, 3].into_iter().for_each(|id| sim.kill(id));

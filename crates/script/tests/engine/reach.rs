@@ -256,6 +256,9 @@ fn used(looks: Looks, patch: &Json, calls: &[Call]) -> Vec<(Reach, Access)> {
         (false, None) => Access::Reads,
     };
     let mut used = Vec::from_iter(looks.fields.iter().map(|field| (Reach::Field(field.clone()), access(field))));
+    let unseen = patch.as_object().into_iter().flat_map(|patch| patch.keys());
+    let unseen = Vec::from_iter(unseen.filter(|field| !looks.fields.iter().any(|it| it == field.as_str())));
+    assert!(unseen.is_empty(), "the turn has not told of {unseen:?}");
     for (store, key) in looks.stores {
         used.push((key.map_or(Reach::Store(store.clone()), |key| Reach::Key(store, key)), Access::Reads));
     }
@@ -271,10 +274,13 @@ fn used(looks: Looks, patch: &Json, calls: &[Call]) -> Vec<(Reach, Access)> {
     used
 }
 
-fn covers(reach: &Reachable, (part, access): &(Reach, Access)) -> bool {
+fn covers(reach: &Reachable, (part, access): &(Reach, Access), patch: &Json) -> bool {
     // A count that fails or is never stored only reads.
+    let is_stored = matches!(part, Reach::Field(field) if patch.get(field.as_str()).is_some());
     let allows = |most: &Access| {
-        most == access || *most == Access::Changes || (*most, *access) == (Access::Reads, Access::Counts)
+        most == access
+            || *most == Access::Changes
+            || ((*most, *access) == (Access::Reads, Access::Counts) && !is_stored)
     };
     reach.uses.iter().filter(|(_, most)| allows(most)).any(|(reached, _)| match (reached, part) {
         (Reach::Store(all), Reach::Key(store, _)) => all == store,
@@ -309,7 +315,10 @@ fn run_within_reaches(body: &str, rng: &mut Rng, more: i64) -> (usize, String) {
             _ => (turn.looks.take().map(|looks| *looks).unwrap_or_default(), json!({})),
         };
         for used in used(looks, &patch, &rig.host.calls) {
-            assert!(reaches.iter().all(|it| covers(it, &used)), "{used:?} is not in all of {reaches:?}:\n{body}");
+            assert!(
+                reaches.iter().all(|it| covers(it, &used, &patch)),
+                "{used:?} is not in all of {reaches:?}:\n{body}"
+            );
         }
         checked += usize::from(!reaches.is_empty());
         seen += &format!("{:?}", rig.host.calls);

@@ -69,9 +69,8 @@ fn beats(cluster: &Cluster, machines: NodeId) -> u64 {
     (1..=machines).map(|it| cluster.machine(it).traffic().unwrap().0.beats).sum()
 }
 
-#[test]
-fn a_light_crowd_seldom_meets_a_beat() {
-    let mut cluster = world_of(Setup::on_machines(8, 4, 1));
+fn beats_under_a_light_crowd(seed: u64) -> u64 {
+    let mut cluster = world_of(Setup { seed, ..Setup::on_machines(8, 4, 1) });
     let desks = Vec::from_iter((1..=8).map(|node| cluster.object_on(node, "desk", &[])));
     cluster.run_for(200 * MS);
     let (before, mut random) = (beats(&cluster, 4), fastrand::Rng::with_seed(1));
@@ -88,9 +87,14 @@ fn a_light_crowd_seldom_meets_a_beat() {
         }
     }
     open.into_iter().for_each(|it| collect(&mut cluster, it));
-    // Chance bursts begin 30 to 120, by the seed. Machines that beat throughout would have 4,000.
-    let beats = beats(&cluster, 4) - before;
-    assert!(beats < 160, "{beats} beats");
+    beats(&cluster, 4) - before
+}
+
+#[test]
+fn a_light_crowd_seldom_meets_a_beat() {
+    let beats = Vec::from_iter((0..12).map(beats_under_a_light_crowd));
+    // Chance bursts begin 80 on average. Machines that beat throughout would have 4,000.
+    assert!(beats.iter().all(|it| *it < 130) && beats.iter().sum::<u64>() < 12 * 90, "{beats:?}");
 }
 
 #[test]

@@ -137,7 +137,10 @@ fn a_shard_whose_move_was_called_off_still_returns_to_its_preferred_owner() {
         let is_promised = |cluster: &Cluster| cluster.map().shards.iter().any(|shard| shard.members[0] == 6);
         cluster.poll_until(20 * SECOND, is_promised).then_some(cluster)
     };
-    let mut cluster = (0..20).find_map(promising).expect("no shard was promised to the joiner");
+    assert!((0..8).filter_map(promising).map(call_off_and_pause_each_node).count() >= 2, "too few promised a shard");
+}
+
+fn call_off_and_pause_each_node(mut cluster: Cluster) {
     cluster.run_for(2 * SECOND);
     administer(&mut cluster, Admin::Drain(6));
     assert!(cluster.poll_until(120 * SECOND, |cluster| cluster.map().node(6).is_none()), "{:#?}", cluster.map());

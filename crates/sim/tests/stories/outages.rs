@@ -205,12 +205,14 @@ fn newcomers_to_a_line_that_stands_still_do_not_put_off_a_writes_timeout() {
     cluster.run_for(50 * MS);
     cluster.begin_event(&near, "add", json!(far));
     // A holder that sleeps counts as at work for ten minutes.
-    for _ in 0..1_200 + 12 {
-        cluster.submit(0, Call::new(far.clone(), event_op("poll", json!(null), None, None)).timeout_ms(200));
-        cluster.run_for(500 * MS);
-    }
-    let has_timed_out = cluster.logs.iter().any(|line| line.object == near && line.text.contains("timeout"));
-    assert!(has_timed_out, "the write still waits");
+    let has_timed_out = [1_198, 2 + 12].map(|polls| {
+        for _ in 0..polls {
+            cluster.submit(0, Call::new(far.clone(), event_op("poll", json!(null), None, None)).timeout_ms(200));
+            cluster.run_for(500 * MS);
+        }
+        cluster.logs.iter().any(|line| line.object == near && line.text.contains("timeout"))
+    });
+    assert_eq!(has_timed_out, [false, true]);
 }
 
 /// Bug 4707.

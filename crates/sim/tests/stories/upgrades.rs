@@ -298,10 +298,10 @@ fn a_timers_draft_waits_out_an_upgrade_through_a_failover_and_a_restore() {
         )
     };
     let mut cluster = world();
-    cluster.force_deploy("aged", &source(1)).unwrap();
+    cluster.deploy("aged", &source(1)).unwrap();
     create(&mut cluster, ID);
     cluster.event(ID, "later", json!(null)).unwrap();
-    cluster.force_deploy("aged", &source(2)).unwrap();
+    cluster.deploy("aged", &source(2)).unwrap();
     cluster.begin_event(ID, "go", json!(null));
     cluster.run_for(100 * MS);
     cluster.fail_over(ID);
@@ -362,8 +362,10 @@ fn sends_to_a_closed_object_hold_up_no_others_and_keep_their_order() {
 #[test]
 fn a_deploy_that_raises_the_version_needs_an_upgrade() {
     let mut cluster = first_version();
-    let error = cluster.force_deploy("aged", WITHOUT).unwrap_err();
-    assert!(error.code == Code::Invalid && error.message.contains("needs an `_upgrade`"), "{error}");
+    for deploy in [Cluster::deploy, Cluster::force_deploy] {
+        let error = deploy(&mut cluster, "aged", WITHOUT).unwrap_err();
+        assert!(error.code == Code::Invalid && error.message.contains("needs an `_upgrade`"), "{error}");
+    }
     assert_eq!(go(&mut cluster, ID), "1 ");
 }
 
@@ -380,7 +382,7 @@ fn newer_code_with_no_upgrade_is_refused_however_it_came() {
             "deleted first" => _ = cluster.call(&script, Op::Delete).unwrap(),
             _ => deploy(&mut cluster, 2, ""),
         }
-        cluster.force_deploy("aged", WITHOUT).unwrap();
+        cluster.deploy("aged", WITHOUT).unwrap();
         cluster.run_for(5 * SECOND);
         let error = cluster.event(ID, "go", json!(null)).unwrap_err();
         assert!(error.code == Code::Conflict && error.message.contains("has no `_upgrade`"), "{way}: {error}");
