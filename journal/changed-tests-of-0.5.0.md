@@ -18,6 +18,8 @@ No mistakes were planted, so "as strict" is a judgement from reading. The review
 | `http/drill.rs` | `audit` could fail for any cause, if it also said "ends at". | That must be the only cause. |
 | `keys.rs` | No test stores a short key with its quotes, as 0.3.0 did. | Not mended. It needs a fixture. |
 | The simulator's deploys and rollbacks | All are forced, since they lower `state_version` at random. | Left. Stories have the plain ones. |
+| `backup.rs`, a stalling node | Two of twelve seeds may now take up to 25 ms, where its one seed had to stay under 15. | Left. It still tells a stall of 150 ms, and [its author found](cost-of-0.5.0.md) the same spread in an earlier build. That was not repeated here. |
+| `scripts/budgets.json` | The city may take 3.9% more instructions. | Left, as a recorded cost. Most of it has not been traced. |
 
 **The beats.** Seeds 0 to 11 give 28 to 102 beats on 0.4.0, and eight of them break the limit of 40. So that test passed by luck.
 But their mean was 57, and is now 80, where steady beating gives 4,000. That is probably a real cost, and its cause was not found. The new limit does not restore the old level.
