@@ -776,5 +776,8 @@ Up to 94 they are the bugs of 62b93f0, ranked within their kinds. Those from 100
 | [11504](11504-a-feeds-first-run-forgets-where-it-began.md) | A feed's first run forgot where it had begun | Fixed |
 | [11505](11505-a-restore-fails-a-handlers-if-version.md) | A restore fails a suspended handler's `if_version` | Open |
 | [11506](11506-a-large-script-no-longer-deployed.md) | A large script no longer deployed | Fixed |
-| [11507](11507-a-deploy-refused-right-edits.md) | A deploy refused right edits | Fixed, but for one shape |
+| [11507](11507-a-deploy-refused-right-edits.md) | A deploy refused right edits | Partly fixed |
 | [11508](11508-a-timers-call-times-out-behind-a-holder.md) | A timer's call times out behind a holder that it does not clash with | Open |
+| [11509](11509-a-forced-packing-dropped-saved.md) | A packing after a killed `revert` dropped what the thing had saved | Fixed |
+| [11510](11510-an-erasure-misses-an-earlier-life.md) | An erasure misses the backups of an avatar that `revert` has overwritten | Open |
+| [11511](11511-a-forced-packing-paid-an-upgrade-twice.md) | A packing that ended an `_upgrade` had it pay twice | Fixed |

@@ -64,8 +64,13 @@ pub struct Standing {
 }
 
 /// A command that needs several writes gives the object one of these for its `state_version` until the last. No script fits that,
-/// so no handler runs on a part of the change, even if the command dies. Each run draws its own.
+/// so no handler runs on a part of the change, even if the command dies. Each run draws its own. Only an operator may set one.
 pub const CLOSED_FOR_MENDING: RangeFrom<u32> = u32::MAX - (1 << 24)..;
+
+pub fn being_reverted(id: &str) -> Error {
+    let advice = "if that lasts, an operator must run `lanternfall revert` again";
+    Code::Refused.because(format!("{id} is closed while it is being reverted; {advice}"))
+}
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]

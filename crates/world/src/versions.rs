@@ -1,6 +1,6 @@
 //! How a script's object stores its versions, and which state a version can take over.
 
-use lanternfall_model::mending::CLOSED_FOR_MENDING;
+use lanternfall_model::mending::{CLOSED_FOR_MENDING, being_reverted};
 use lanternfall_model::source::{DELETED_SOURCE, DROPPED_MARK};
 use lanternfall_model::{Code, Error, Name, Packed, Value, format_name, limits, wire};
 use lanternfall_script::{Finding, Script, Sealed};
@@ -151,8 +151,7 @@ pub fn barred_version(script: &Script, finding: &Finding) -> Error {
 pub fn check_fit(id: &Name, version: u32, script: &Script) -> Result<(), Error> {
     let (name, own) = (&script.name, script.state_version());
     if version != own && CLOSED_FOR_MENDING.contains(&version) {
-        let advice = "if that lasts, an operator must run `lanternfall revert` again";
-        return Err(Code::Refused.because(format!("{id} is closed while it is being reverted; {advice}")));
+        return Err(being_reverted(id));
     }
     let misfit = match version.cmp(&own) {
         Ordering::Greater => format!("newer than script {name}"),

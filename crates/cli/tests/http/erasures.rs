@@ -196,3 +196,17 @@ fn an_erasure_reaches_the_backups_of_a_player_whose_avatar_has_since_been_delete
         assert_eq!(ada(&restored(&dir, &["--at", first["time"].as_str().unwrap()])), empty(), "{case}");
     }
 }
+
+#[test]
+fn so_it_does_if_revert_has_given_her_data_to_a_newer_avatar() {
+    let (old, dir) = start();
+    old.ok(1, "PATCH", "/v1/objects/ada", json!({ "burn": { "coins": 5 } }));
+    let first = archive_once(&old, &dir, &[]);
+    old.ok(1, "DELETE", "/v1/objects/ada", "");
+    old.ok(1, "PUT", "/v1/objects/ada", "{}");
+    succeed(with(command("revert", &old, &dir), &["ada", "--apply", "--overwrite-newer"]));
+    archive_once(&old, &dir, &[]);
+    succeed(erase(&old, "ada", &dir));
+    let found = ada(&restored(&dir, &["--at", first["time"].as_str().unwrap()]));
+    lanternfall_known_bug::known_bug(11510, "comes back", || assert_eq!(found, empty(), "her data comes back"));
+}

@@ -83,3 +83,14 @@ fn an_edit_passes_if_it_need_not_fail() {
         assert_eq!(refused(statements), [""; 0], "{statements:?}");
     }
 }
+
+#[test]
+fn an_edit_of_a_deep_copy_passes() {
+    let refusals = refused(&[
+        "local lot = table.clone(self.state.lot)",
+        "lot.bids = table.clone(lot.bids)",
+        CALL,
+        "lot.bids.ada = 1",
+    ]);
+    lanternfall_known_bug::known_bug(11507, "is refused", || assert!(refusals.is_empty(), "a copy's edit is refused"));
+}

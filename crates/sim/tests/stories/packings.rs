@@ -158,7 +158,7 @@ fn half_upgraded() -> (Cluster, Name, Name) {
 }
 
 #[test]
-fn a_packing_that_ends_an_upgrade_keeps_what_was_saved_before_it() {
+fn a_packing_that_ends_an_upgrade_has_saved_converted_once() {
     let (mut cluster, ada, id) = half_upgraded();
     cluster.fail_over(&id);
     cluster.run_for(5 * SECOND);
@@ -168,6 +168,36 @@ fn a_packing_that_ends_an_upgrade_keeps_what_was_saved_before_it() {
     cluster.deploy("own", &kilos("")).unwrap();
     let id = place_again(&mut cluster, &ada, &item);
     assert_eq!(raise(&mut cluster, &id, "weigh", Json::Null), Ok(json!([7, 7])));
+}
+
+/// Bug 11511.
+#[test]
+fn an_upgrade_that_a_packing_ends_pays_out_of_saved_once() {
+    let (pay, stick) =
+        ("world.mint('gold', { count = self.state.saved }); self.state.saved = 0;", "world.sleep(1); error('no');");
+    let jar = |steps: &[&str]| {
+        GRAMS.replace(
+            "return {\n",
+            &format!("return {{ state_version = 2, _upgrade = function(self) {} end,", steps.concat()),
+        )
+    };
+    for steps in [[pay, stick], ["self.state.busy = true;", stick]] {
+        let (mut cluster, ada, id) = placed(GRAMS, json!(500));
+        cluster.run_for(SECOND);
+        cluster.deploy("own", &jar(&steps)).unwrap();
+        cluster.run_for(SECOND);
+        assert_eq!(raise(&mut cluster, &id, "weigh", Json::Null), Err(Code::ScriptError));
+        assert_eq!(pack(&mut cluster, &id), Err(Code::Conflict));
+        cluster.run_for(60 * SECOND);
+        let item = pack(&mut cluster, &id).unwrap();
+        cluster.deploy("own", &jar(&[pay])).unwrap();
+        let id = place_again(&mut cluster, &ada, &item);
+        assert_eq!(raise(&mut cluster, &id, "weigh", Json::Null), Ok(json!([0, 0])));
+        pack(&mut cluster, &id).unwrap();
+        let items = cluster.get(&ada).unwrap().items;
+        let gold: u64 = items.iter().filter(|(name, _)| name.ends_with(b"gold")).map(|(_, count)| count).sum();
+        assert_eq!(gold, 500, "{steps:?}");
+    }
 }
 
 #[test]
@@ -195,22 +225,27 @@ fn an_operator_gives_up_a_things_upgrade_after_a_rollback() {
 }
 
 #[test]
-fn a_packing_waits_for_a_revert_and_never_keeps_its_mark() {
-    for (is_finished, saved) in [(true, 7_000), (false, 5_000)] {
-        let (mut cluster, ada, id) = placed(GRAMS, json!(5_000));
-        let mend = |version| Mend { state_version: Some(version), ..Mend::default() }.into_op();
-        cluster.run_for(SECOND);
-        cluster.call(&id, mend(CLOSED_FOR_MENDING.start)).unwrap();
-        cluster.call(&id, setting(json!({ "saved": 7_000 }))).unwrap();
-        assert_eq!(pack(&mut cluster, &id), Err(Code::Conflict));
-        if is_finished {
-            cluster.call(&id, mend(1)).unwrap();
-        }
-        cluster.run_for(60 * SECOND);
-        let item = pack(&mut cluster, &id).unwrap();
-        let id = place_again(&mut cluster, &ada, &item);
-        assert_eq!(raise(&mut cluster, &id, "weigh", Json::Null), Ok(json!([saved, saved])));
-    }
+fn a_packing_is_refused_until_a_revert_has_finished_and_no_maker_can_close_a_thing() {
+    let (mut cluster, ada, id) = placed(GRAMS, json!(5_000));
+    let mend = |version| Mend { state_version: Some(version), ..Mend::default() }.into_op();
+    cluster.run_for(SECOND);
+    cluster.call(&id, mend(CLOSED_FOR_MENDING.start)).unwrap();
+    cluster.call(&id, setting(json!({ "saved": 7_000 }))).unwrap();
+    let first = pack(&mut cluster, &id);
+    cluster.run_for(60 * SECOND);
+    assert_eq!([first, pack(&mut cluster, &id)], [Err(Code::Refused), Err(Code::Refused)]);
+    cluster.call(&id, mend(1)).unwrap();
+    let item = pack(&mut cluster, &id).unwrap();
+    let id = place_again(&mut cluster, &ada, &item);
+    assert_eq!(raise(&mut cluster, &id, "weigh", Json::Null), Ok(json!([7_000, 7_000])));
+
+    let wren = client(&mut cluster, Role::Creator, "wren", None);
+    let own = cluster.submit(wren, Call::new("yard:own", Op::Create(Box::default())));
+    cluster.wait(own).unwrap();
+    let closing = cluster.submit(wren, Call::new("yard:own", mend(CLOSED_FOR_MENDING.start)));
+    assert_eq!(cluster.wait(closing).unwrap_err().code, Code::Denied);
+    let highest = format!("return {{ state_version = {}, _upgrade = function() end }}", u32::MAX);
+    assert_eq!(cluster.deploy("own", &highest).unwrap_err().code, Code::Invalid);
 }
 
 #[test]

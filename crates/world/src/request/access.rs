@@ -3,6 +3,7 @@
 use crate::request::Caller;
 use lanternfall_model::backup::split_avatar_mark;
 use lanternfall_model::items::is_goods;
+use lanternfall_model::mending::CLOSED_FOR_MENDING;
 use lanternfall_model::messages::{Purpose, check_stored_id, creator_of_feed};
 use lanternfall_model::presence::check_bare;
 use lanternfall_model::protocol::{NO_SCRIPT, Op, Supply, Wanted, Write};
@@ -198,6 +199,8 @@ pub fn check_request(caller: &Caller, id: &str, op: &Op) -> Result<(), Error> {
         Op::Supply(supply) => check_supply(supply, is_operator),
         Op::Mend(mend) => {
             allow(holder.role != Role::Game, "a game server cannot write stores or a state_version")?;
+            let closes = mend.state_version.is_some_and(|version| CLOSED_FOR_MENDING.contains(&version));
+            allow(is_operator || !closes, "so high a state_version is kept for `lanternfall revert`")?;
             allow(is_operator || mend.mint_unique.is_none(), "only an operator can mint a unique item by a write")?;
             check_supply(&mend.supply, is_operator || !mend.supply.has_items()).and_then(|()| mend.check())
         }

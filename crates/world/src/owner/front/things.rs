@@ -48,6 +48,9 @@ impl Owner {
     /// Asks the receiver to take the thing as it is now.
     pub(super) fn pack_thing(&mut self, job: Job, cx: &mut Context) {
         let (Op::Pack(packing), id) = (&job.op, &job.object) else { unreachable!("the caller has matched it") };
+        if let Err(error) = self.check_open(id) {
+            return self.fail_removal(job, error, cx);
+        }
         let items = self.books.objects.get(id).expect("the request found it").items.clone();
         let Some(old) = own_item(id, &items) else {
             let error = Code::Invalid.because(format!("{id} lacks its own item, so it cannot be packed"));

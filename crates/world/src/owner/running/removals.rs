@@ -70,10 +70,9 @@ impl Owner {
         job.due_ms.map(|due_ms| arrived_ms.midpoint(due_ms))
     }
 
-    /// A packing keeps `saved`, so it must not cut a revert or a start short, even one that sleeps.
+    /// A packing keeps `saved`, so it must not cut a start short, even one that sleeps.
     pub(in crate::owner) fn awaits_start(&self, job: &Job) -> bool {
-        matches!(&job.op, Op::Pack(packing) if !packing.ends_handlers)
-            && (self.has_half_done_start(&job.object) || self.is_closed_for_mending(&job.object))
+        matches!(&job.op, Op::Pack(packing) if !packing.ends_handlers) && self.has_half_done_start(&job.object)
     }
 
     pub(in crate::owner) fn has_handler_in_its_way(&self, job: &Job) -> bool {

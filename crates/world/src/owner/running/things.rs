@@ -12,7 +12,7 @@ use crate::request::Job;
 use crate::versions::UPGRADE;
 use lanternfall_model::items::creator_of;
 use lanternfall_model::limits::WORN_THINGS;
-use lanternfall_model::mending::CLOSED_FOR_MENDING;
+use lanternfall_model::mending::{CLOSED_FOR_MENDING, being_reverted};
 use lanternfall_model::protocol::{Create, Op, Reply};
 use lanternfall_model::things::{
     Placement, changed_properties, check_saved, own_item, saved_version, script_of, with_saved,
@@ -104,26 +104,27 @@ impl Owner {
         cx: &Context,
     ) -> Option<Packed> {
         let (state, version) = (&self.books.objects.get(id)?.state, self.books.state_version_of(id));
-        if self.is_closed_for_mending(id) {
-            return None;
-        }
         if !previous::items_keep_versions(cx.link.format) {
             return changed_properties(properties, state, None);
         }
-        let start = self.unfinished_start(id).map(|handler| &self.running.handlers.by_id[&handler].start);
-        let Some(upgrade) = start.filter(|start| start.event.name == UPGRADE) else {
+        let start = self.unfinished_start(id).map(|handler| &self.running.handlers.by_id[&handler]);
+        let Some(upgrade) = start.filter(|handler| handler.start.event.name == UPGRADE) else {
             return changed_properties(properties, state, Some(version));
         };
-        // The state's `saved` may be half converted, and then fits no version.
-        match upgrade.event.args.field(BEFORE.as_bytes()) {
-            [] => changed_properties(properties, properties, saved_version(properties).or(Some(version))),
-            before => changed_properties(properties, &Packed::from_bytes(before), Some(version)),
-        }
+        let (before, earlier) = match upgrade.start.event.args.field(BEFORE.as_bytes()) {
+            [] => (with_saved(&Packed::EMPTY_MAP, properties), saved_version(properties).unwrap_or(version)),
+            before => (Packed::from_bytes(before), version),
+        };
+        // Its saved turns stand, since it may have paid out of `saved`. So once it has changed that, it must not run again.
+        let is_converted = with_saved(&Packed::EMPTY_MAP, state) != before;
+        changed_properties(properties, state, Some(if is_converted { upgrade.script.state_version() } else { earlier }))
     }
 
-    /// Its version is then only a mark, and its state may be half reverted.
-    pub(super) fn is_closed_for_mending(&self, id: &Name) -> bool {
-        CLOSED_FOR_MENDING.contains(&self.books.state_version_of(id))
+    /// A revert has put a mark in place of the version of `saved`, so no item could keep that.
+    pub(in crate::owner) fn check_open(&self, id: &Name) -> Result<(), Error> {
+        let is_marked = CLOSED_FOR_MENDING.contains(&self.books.state_version_of(id));
+        let is_closed = is_marked && self.books.objects.get(id).is_some_and(|it| self.has_other_version(id, it.kind));
+        if is_closed { Err(being_reverted(id)) } else { Ok(()) }
     }
 
     /// Whether the receiver has been promised all that the thing is now, and no handler is in the way.
@@ -132,6 +133,7 @@ impl Owner {
         let (id, given) = (&job.object, &legs[0].give);
         let has_changed = || Error::conflict_at(id, "has changed");
         let object = self.books.objects.get(id).ok_or_else(|| crate::request::no_such_object(id))?;
+        self.check_open(id)?;
         let (old, new) = own_item(id, &object.items).zip(own_item(id, given)).ok_or_else(has_changed)?;
         let properties = Packed::from_bytes(given.properties_of(new.as_bytes()).unwrap_or_default());
         let is_as_promised = self.properties_after_packing(id, &properties, cx).is_none()
